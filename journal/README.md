@@ -135,6 +135,7 @@ before any of this is in [the research](research.md). [The hard bugs](bugs/READM
 | [Group keys](group-keys.md) | Generations in a grow-only roster, and not MLS |
 | [The roster](roster.md) | Judging each record on its own past, cheaply |
 | [Stubs](stubs.md) | Retirements, and a try at gateways that skip what cannot concern them |
+| [Two floods](closing-what-was-restated.md) | A restatement closes what it has seen, and pasts share their memory |
 | [Room for ten years](turnover.md) | Whole records that weigh what they take, and short forms for the radio |
 | [An attack on retirements and stubs](attack-on-retirements.md) | How the finds were made, and what held |
 | [Administration](administration.md) | What `remove` signs, and how the phrase gets back in |

@@ -14,13 +14,15 @@ It read the code, and ran test builds of `19067a5a` on loopback. This is no outs
 | The gateway refused a question, or its clock was 30 days ahead. | `diagnose` gave a new order each time that the last had ended, 37 in 20 s, and then said that the gateway had not answered yet. | A command asks once, and says why it failed. Such a gateway still gives no diagnosis. |
 | A second admin asked too (`dusk4`). | The first got no answer until the second had fetched one, which could be a week. | A question that is overridden is asked again. |
 | Power cuts pass for crashes (`dusk2`). | After three kills, a sound gateway with twelve dark archives stood by for 114 s, and a `put` failed after 62. With three archives it was 30 s, and the `put` was saved. | A standby has its own lock, so `put` saves beside it. A watched folder still waits for it. |
-| Two floods outweigh a restatement (`dusk3`). | See below. | Open. |
+| Two floods outweigh a restatement (`dusk3`). | See below. | [One restatement is enough](closing-what-was-restated.md). They still take more than 32 MiB. |
 
 We let the trial read the standby's roster, and not the standby write the gateway's, since an older program may drop records that it cannot parse.
 
 Neither way to spare a sound gateway its standby is sure. A limit on a standby's time would starve a slow radio of its fix. Counting only the starts of one boot is better, but misses a release that takes the machine down with it.
 
 ### Two floods
+
+This is how it stood at `19067a5a`. [The mend](closing-what-was-restated.md) was none of the options below.
 
 A restatement adds twice the first room, since its past may be a flood that a node was spared. That sum rested on the old weight, where a chain of records paid for its past and so ended at about 8,000.
 A chain now pays nothing for that, and ends at 15,391. Two chains that have not seen each other then pay for every pair.

@@ -56,7 +56,7 @@ With either, a thief could have tuned a flood to fill the archives and leave a g
 
 - **Memory.** Year ten takes 15 MB of a gateway's heap with two logs each, and 18 while a new roster replaces the old: 5.8 in bytes, 6.1 decoded, and twice 3.3 derived. [GROWTH.md](../docs/GROWTH.md#ten-years-of-churn) has the processes' peaks.
   A thief can fill the new room too. We slimmed each record by a third, replaced three maps by sorted lists, and find what is trusted only when somebody asks. Those were not measured one by one.
-- **Two floods.** A thief's chain is now longer, so [two that meet](attack-on-turnover-and-standby.md#two-floods) outweigh a restatement and a gateway's memory. That is open.
+- **Two floods.** A thief's chain is now longer, so [two that meet](attack-on-turnover-and-standby.md#two-floods) outweighed a restatement, until [that closed what it had seen](closing-what-was-restated.md). They still outweigh a gateway's memory.
 - **The link.** On real processes a replacement took 468 to 617 bytes in five runs, so the aim of 500 is met only at times. A gateway that had slept for many years moved 1.5 to 2.4 times the records that it lacked. We did not find out why.
 - **A start** checks every signature. In year ten an admin's laptop took 35 s for it, in the small build on a machine with five times as much work as cores.
 - **Landmarks.** If every copy of a retired gateway's last two batches is destroyed, up to 128 batches before them are suspect until an admin runs `vouch`. It used to take five batches, and then 15. A theft, and a log that is not seen on three archives, are named as before.

@@ -3,7 +3,8 @@
 
 A thief fills the archives with one flood and a gateway with another. The recovery key restates on the archives' roster,
 and the gateway takes that. The thief then begins again, on any past. Rooms and records are small, so that histories
-pass them. Who belongs does not go by weight, so roster_model.py still says that, and turnover_model.py has the other terms.
+pass them. Who belongs does not go by weight, so roster_model.py still says that.
+turnover_model.py has the other terms of the weight.
 
 Usage: floods_model.py check|omit [HISTORIES]
 """

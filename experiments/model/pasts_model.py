@@ -2,7 +2,8 @@
 """How many bytes would the pasts of two floods take, in three ways of storing them?
 
 A flood is layers of records, each of which has seen the whole layer before. Neither flood has seen the other.
-Only the pasts' own bytes are counted, and no allocator's. The product stores bits; the other two are not built.
+Only the pasts' own bytes are counted, and no allocator's.
+The product stored bits, until pasts shared them; the other two were not built.
 
 Usage: pasts_model.py
 """

@@ -228,3 +228,38 @@ fn so_does_a_roster_full_of_trusted_runs() -> Result<()> {
         _ => Deed::Vouch { trusted: vec![trust.clone()] },
     })
 }
+
+/// The gateway was out of touch, and has a flood of its own. It takes over 32 MiB, which is the known issue `dusk3`.
+#[test]
+fn one_restatement_ends_two_floods_that_have_not_seen_each_other() -> Result<()> {
+    let mesh = Mesh::running(1, 3, 2)?;
+    let (gateway, thief) = (&mesh["gateway-0"], &mesh["analyst-1"]);
+    mesh["analyst-0"].stop();
+    gateway.stop();
+    let flood = |first: usize| {
+        let mut forger = Forger::stealing(thief);
+        let heads = forger.roster.heads().clone();
+        (first..first + 15_000).fold(heads, |past, number| forger.sign(&past, junk(number, 1)));
+        forger.filled()
+    };
+    for (node, roster) in [(gateway, flood(0)), (thief, flood(15_000))] {
+        std::fs::write(node.dir().join("identity/roster"), roster.to_bytes())?;
+    }
+    thief.start()?;
+    for archive in mesh.of(Role::Archive) {
+        wait_for_alert(archive, "roster_flooded")?;
+    }
+    thief.stop();
+    gateway.start()?;
+    assert_publishes_nothing(gateway)?;
+
+    restate_without_the_thief(&mesh)?;
+    wait_until("it to be replicated", || Ok(gateway.status()?.objects.unreplicated == 0))?;
+    wait_until("one roster", || {
+        Ok(gateway.status()?.roster.digest == mesh["archive-0"].status()?.roster.digest)
+    })?;
+    let peak = peak_bytes(gateway);
+    println!("the gateway has taken {} KiB", peak >> 10);
+    assert!(peak < 2 * 32 * MIB as u64, "the gateway took {} KiB", peak >> 10);
+    assert_new_objects_are_closed_to(&mesh, &["analyst-1"])
+}

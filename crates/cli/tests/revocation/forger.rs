@@ -29,6 +29,13 @@ impl Forger {
         Heads::new(self.forged.last().map(Record::id))
     }
 
+    /// The roster with as many of the records as it takes.
+    pub fn filled(mut self) -> Roster {
+        self.roster.merge(&Vec::from_iter(self.forged.iter().map(|it| it.bytes().clone())), true).unwrap();
+        assert!(self.roster.is_full());
+        self.roster
+    }
+
     /// Writes the records into the laptop's folder. It passes on the valid ones when it next syncs.
     pub fn plant(&self) {
         let mut file = self.roster.to_bytes();

@@ -254,9 +254,17 @@ impl Membership {
     /// Tries again to store what the disk refused, and goes on with whatever was held back.
     pub fn tick(&mut self, cx: &mut Cx) {
         self.pulls.advance(cx);
-        // Only here, so that a connection which is about to end begins none.
+        // No sooner, so that a connection which is about to end begins none.
         self.exchanges.hold_long_groups(cx, !self.awaited.is_empty());
         self.storage.save_if_due(cx);
+    }
+
+    /// An archive turns down a batch whose capsule names records that it lacks. On a quick link, a gateway would leave it
+    /// for that before any tick had let them go.
+    pub fn on_lacked(&mut self, cx: &mut Cx) {
+        if cx.role == Role::Gateway {
+            self.exchanges.hold_long_groups(cx, !self.awaited.is_empty());
+        }
     }
 
     /// Makes a last try, and blocks. For a clean shutdown.
