@@ -1,6 +1,6 @@
 //! The churn of a national fleet, signed as its admins' commands would sign it, but with no roster made after each record.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use blindmesh_roster::{Deed, Error, Profile, Record, Request, Role, Tip, Trust};
 use blindmesh_seal::{BatchId, Heads, MachineId, MachineKey, SealingKey, Signer};
@@ -12,15 +12,20 @@ const EACH_YEAR: [usize; 4] = [500, 12, 24, 14];
 /// How many batches of a busy log a retirement names, and any other removal.
 const TIPS: [u64; 2] = [4, 12];
 
+/// That of every generation, and of every laptop.
+pub const SECRET: [u8; 32] = [7; 32];
+
 pub struct Years {
     /// Each has seen all before it.
     pub records: Vec<Record>,
     heads: Heads,
     /// They take turns, which is the dearest order.
     admins: VecDeque<Signer>,
-    gateways: VecDeque<Profile>,
-    archives: VecDeque<Profile>,
-    laptops: VecDeque<Profile>,
+    pub gateways: VecDeque<(MachineKey, Profile)>,
+    archives: VecDeque<(MachineKey, Profile)>,
+    laptops: VecDeque<(MachineKey, Profile)>,
+    /// If the machines have really written, the ends of each one's batches. Otherwise removals name made-up ones.
+    pub written: Option<BTreeMap<MachineId, Vec<Tip>>>,
     /// How many busy logs each gateway has.
     logs: u64,
     made: u32,
@@ -37,9 +42,10 @@ impl Years {
             gateways: VecDeque::new(),
             archives: VecDeque::new(),
             laptops: VecDeque::new(),
+            written: None,
             logs,
             made: 0,
-            sealing_key: SealingKey::from_seed(&[7; 32]),
+            sealing_key: SealingKey::from_seed(&SECRET),
         };
         years.admins = (0..FLEET[3]).map(|_| years.appoint()).collect();
         years.gateways = years.enrol(Role::Gateway, FLEET[0]);
@@ -68,7 +74,7 @@ impl Years {
 
     /// The new one has the old one's name.
     fn replace_gateway(&mut self, is_stolen: bool) {
-        let Profile { id, name, .. } = self.gateways.pop_front().unwrap();
+        let Profile { id, name, .. } = self.gateways.pop_front().unwrap().1;
         let removal = self.removal(id, self.logs, TIPS[usize::from(is_stolen)]);
         if is_stolen {
             self.sign(Record::sign_wary, removal);
@@ -79,13 +85,14 @@ impl Years {
                 removal,
             );
         }
-        let new = Profile { name, replaces: Some(id.into()), ..self.make(Role::Gateway).1 };
+        let (key, new) = self.make(Role::Gateway);
+        let new = Profile { name, replaces: Some(id.into()), ..new };
         self.admit(false, vec![new.clone()]);
-        self.gateways.push_back(new);
+        self.gateways.push_back((key, new));
     }
 
     fn replace_archive(&mut self) {
-        let (old, new) = (self.archives.pop_front().unwrap(), self.enrol(Role::Archive, 1));
+        let (old, new) = (self.archives.pop_front().unwrap().1, self.enrol(Role::Archive, 1));
         self.archives.extend(new);
         // As long as its notice.
         self.sign(Record::sign, Deed::Restore { objects: [blindmesh_seal::ObjectId::of(b"")].into() });
@@ -93,7 +100,7 @@ impl Years {
     }
 
     fn replace_laptop(&mut self) {
-        let (old, new) = (self.laptops.pop_front().unwrap(), self.enrol(Role::Analyst, 1));
+        let (old, new) = (self.laptops.pop_front().unwrap().1, self.enrol(Role::Analyst, 1));
         self.laptops.extend(new);
         self.retire_laptop(old.id);
     }
@@ -113,9 +120,9 @@ impl Years {
         self.sign(Record::sign, Deed::Generation { key: self.sealing_key.clone() });
     }
 
-    fn enrol(&mut self, role: Role, count: usize) -> VecDeque<Profile> {
-        let machines = Vec::from_iter((0..count).map(|_| self.make(role).1));
-        machines.chunks(250).for_each(|lot| self.admit(false, lot.to_vec()));
+    fn enrol(&mut self, role: Role, count: usize) -> VecDeque<(MachineKey, Profile)> {
+        let machines = Vec::from_iter((0..count).map(|_| self.make(role)));
+        machines.chunks(250).for_each(|lot| self.admit(false, lot.iter().map(|it| it.1.clone()).collect()));
         machines.into()
     }
 
@@ -154,8 +161,11 @@ impl Years {
                 id: BatchId::from_bytes(*id.as_bytes()),
             }
         };
-        let tips = (0..logs).flat_map(|log| (0..tips).map(move |at| tip(log, at)));
-        Deed::Remove { targets: vec![Trust { machine, tips: tips.collect() }] }
+        let tips = match &self.written {
+            Some(all) => all.get(&machine).into_iter().flatten().rev().take(tips as usize).copied().collect(),
+            None => (0..logs).flat_map(|log| (0..tips).map(move |at| tip(log, at))).collect(),
+        };
+        Deed::Remove { targets: vec![Trust { machine, tips }] }
     }
 }
 

@@ -46,7 +46,8 @@ pub struct Backfill {
     pub gateways: Vec<PathBuf>,
 }
 
-struct Gateway {
+/// Writes one gateway's log.
+pub struct Gateway {
     signer: Signer,
     position: u64,
     prev: Option<BatchId>,
@@ -55,15 +56,19 @@ struct Gateway {
 }
 
 /// A batch, and its capsule if that is new.
-type Published = (Option<Capsule>, Batch, Bodies);
+pub type Published = (Option<Capsule>, Batch, Bodies);
 
 impl Gateway {
     fn open(folder: &Path, mesh: MeshId) -> Result<Self> {
         let seed = fs::read(folder.join("identity/machine.key"))?[..].try_into()?;
-        let signer = Signer::new(MachineKey::from_seed(seed), mesh);
+        Ok(Self::new(Signer::new(MachineKey::from_seed(seed), mesh)))
+    }
+
+    /// One that has written nothing yet.
+    pub fn new(signer: Signer) -> Self {
         let mut gateway = Self { signer, position: 0, prev: None, chain: None, row_hash: None };
         gateway.position = gateway.number("first", 0) >> 4;
-        Ok(gateway)
+        gateway
     }
 
     /// Looks random, and depends only on this gateway and the arguments.
@@ -95,7 +100,7 @@ impl Gateway {
     }
 
     /// The rows must all be of one day.
-    fn publish(&mut self, audience: &Audience, start_s: u64, rows: Range<u64>) -> Result<Published> {
+    pub fn publish(&mut self, audience: &Audience, start_s: u64, rows: Range<u64>) -> Result<Published> {
         let (mesh, id, is_new_day) =
             (self.signer.mesh(), self.signer.id(), rows.start.is_multiple_of(ROWS_A_DAY));
         let mut chain = match self.chain.take() {
@@ -136,20 +141,21 @@ fn batches(rows: u64, rows_a_batch: u64) -> impl Iterator<Item = Range<u64>> {
     std::iter::successors(from(0), move |before| from(before.end))
 }
 
+/// Opens a stopped archive's store.
+pub fn open_store(archive: &Path, mesh: MeshId) -> Result<Store> {
+    let index = IndexLocation::File(archive.join("data/index.db"));
+    let options =
+        Options { index, notes_what_it_holds: true, checkpoint_in_background: true, ..Options::default() };
+    Ok(Store::open(Arc::new(FsDisk::new(archive.join("data"))), mesh, options)?)
+}
+
 impl Backfill {
     /// Writes it.
     pub fn write(self) -> Result<()> {
         let Self { mesh, archive, start_s, rows, rows_a_batch, gateways } = self;
         let mesh: MeshId = mesh.parse().ok().context("that is no mesh's id")?;
         let audience = &Roster::from_bytes(mesh, &fs::read(archive.join("identity/roster"))?)?.audience();
-        let index = IndexLocation::File(archive.join("data/index.db"));
-        let options = Options {
-            index,
-            notes_what_it_holds: true,
-            checkpoint_in_background: true,
-            ..Options::default()
-        };
-        let mut store = Store::open(Arc::new(FsDisk::new(archive.join("data"))), mesh, options)?;
+        let mut store = open_store(&archive, mesh)?;
         let mut gateways =
             gateways.iter().map(|folder| Gateway::open(folder, mesh)).collect::<Result<Vec<_>>>()?;
 

@@ -1,7 +1,7 @@
 //! Nodes' folders, read from outside. Only this module knows how they are laid out.
 
 mod audit;
-mod backfill;
+pub mod backfill;
 mod holdings;
 mod keys;
 mod parcel;
