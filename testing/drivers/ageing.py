@@ -257,10 +257,10 @@ class Work(Mesh):
 
 def work(options: argparse.Namespace, cleanup: ExitStack) -> None:
     for years in options.years:
-        mesh, figures = Work(options, years, cleanup), {}
+        mesh, figures = Work(options, years, cleanup), Figures()
         for step in [mesh.storm, mesh.theft, mesh.reads]:
             figures |= step()
-            print(f"year {years}, after {step.__name__}: {figures}", flush=True)
+            print(f"year {years}: {figures}", flush=True)
         size = dict(year=years, capsules=STATIONS * (years + 1), archive_disk_mib=disk_mib(mesh.archives[0]))
         archives = dict(archive_mib=max(map(peak_rss_mib, mesh.archives)), load=os.getloadavg()[1])
         table.append(options.csv, size | figures | archives)
