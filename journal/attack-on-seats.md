@@ -66,5 +66,18 @@ We played no start with shares and seats together, no hostile archive on real pr
 
 ## A slower refusal
 
-`a_wait_says_no_beside_silent_archives_and_yes_once_they_speak_even_after_a_restart` failed while five archives had seats, and passes now only because its ring has none.
-With seats, a gateway that restarts beside archives which answer no roll call is told that its write is not announced after 93 s, where the test allows 40. The rest of the test held. We did not trace that.
+`a_wait_says_no_beside_silent_archives_and_yes_once_they_speak_even_after_a_restart` failed while five archives had seats, and passed again once its ring had none.
+With seats, a gateway that restarts beside archives which answer no roll call is told that its write is not announced after 93 s, where the test allows 40. The rest of the test held.
+
+**Seats were not the cause, though that was our first guess.** The same test with six seats took 37 s, and with four archives and no seats it took up to 118 s, by which of them were silent.
+A roll call gave a question up after five seconds in which its *connection* had been silent, so any other talk kept it open, for up to a minute. A gateway's inquiry is such talk, and so are the silent archives' own calls.
+The gateway leaves an archive that has said nothing for 56 s, and begins again at the next.
+
+| Mend | |
+|---|---|
+| Give a check's call a deadline. | In a storm a call may only be behind a queue, and the first list after an upgrade takes 30 s. Reasoned. |
+| Count other talk only as far as it could be the answer, as for a go-between. | The question may be behind our own upload, while the archive's small talk shows that it is well. Reasoned. |
+| **Count it only until the archive has answered a later ping.** | It has then read the question, and an honest one answers within four seconds. No message or timer is new. |
+
+We played 120 cases in virtual time: four archives or six, which of them are silent, and when the gateway restarts. The slowest refusal fell from 118 s to 32 s without seats, and from 43 s to 24 s with them.
+Among 120 archives pings are 32 s apart, so there a refusal still takes that much longer. That was not played.

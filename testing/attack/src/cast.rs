@@ -38,19 +38,28 @@ pub struct Cast {
 }
 
 /// The cast.
-pub static CAST: LazyLock<Cast> = LazyLock::new(|| cast(&[], &[]));
+pub static CAST: LazyLock<Cast> = LazyLock::new(|| cast(&[], &[], &[]));
 
 /// The same machines in another roster, where these archives have no address.
 pub fn roster_with_dial_only(archives: &[Who]) -> Roster {
-    cast(archives, &[]).roster
+    cast(archives, &[], &[]).roster
 }
 
 /// The same machines in another roster, where these archives share a site.
 pub fn roster_with_site(archives: &[Who]) -> Roster {
-    cast(&[], archives).roster
+    cast(&[], archives, &[]).roster
 }
 
-fn cast(dial_only: &[Who], at_one_site: &[Who]) -> Cast {
+/// Enough archives for a first list to give seats.
+pub const SEATED: [Who; 6] =
+    [ARCHIVES[0], ARCHIVES[1], ARCHIVES[2], ARCHIVES[3], SPARES.start, SPARES.start + 1];
+
+/// The same machines in another roster, whose first list is [`SEATED`].
+pub fn roster_with_seats() -> Roster {
+    cast(&[], &[], &SEATED[ARCHIVES.len()..]).roster
+}
+
+fn cast(dial_only: &[Who], at_one_site: &[Who], spares: &[Who]) -> Cast {
     let mut entropy = SeededEntropy::new([1; 32]);
     let recovery = RecoveryKey::generate(&mut entropy);
     let (mut requests, mut signers) = (Vec::new(), Vec::new());
@@ -71,7 +80,8 @@ fn cast(dial_only: &[Who], at_one_site: &[Who]) -> Cast {
         signers.push(Signer::new(key, recovery.mesh_id()));
     }
     let mut roster = Roster::found(&recovery.signer(), recovery.sealing_key(), &requests[ADMIN]).unwrap();
-    roster.admit(&signers[ADMIN], &requests[ADMIN + 1..STRANGER], false).unwrap();
+    let admitted = (ADMIN + 1..STRANGER).chain(spares.iter().copied()).map(|who| requests[who].clone());
+    roster.admit(&signers[ADMIN], &Vec::from_iter(admitted), false).unwrap();
     roster.mint(&signers[ADMIN], OpeningKey::generate(&mut entropy).sealing_key()).unwrap();
     Cast { recovery, requests, signers, roster }
 }

@@ -195,7 +195,9 @@ impl Engine {
     }
 
     pub(super) fn on_round_trip(&mut self, conn: ConnId, rtt: Duration) {
-        let Some(archive) = self.conns.get(conn).map(|open| open.peer) else { return };
+        let Some(open) = self.conns.get_mut(conn) else { return };
+        open.has_read_until = self.now.saturating_sub(rtt);
+        let archive = open.peer;
         self.conns.note_rtt(conn, rtt);
         self.conns.line_delay.note(self.now, archive, rtt);
         if let Some(Conn { lead: Some(lead), least_rtt, .. }) = self.conns.get_mut(conn) {

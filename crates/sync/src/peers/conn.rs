@@ -58,6 +58,8 @@ pub(crate) struct Conn {
     pub rtt: Duration,
     /// The quickest heartbeat so far, which says how far away the peer is.
     pub least_rtt: Duration,
+    /// It has answered a ping of this time, and so has read all that we sent before.
+    pub has_read_until: Now,
     /// When we last pinged it to find out whether it had failed along with another.
     pub checked_at: Now,
     /// When this laptop first asked it something, since it last spoke.
@@ -104,6 +106,7 @@ impl Conn {
             sent_at: now,
             rtt: dial_rtt.unwrap_or(Duration::from_millis(500)),
             least_rtt: UNMEASURED,
+            has_read_until: Now::ZERO,
             checked_at: Now::ZERO,
             asked_at: Cell::default(),
             is_thin: false,

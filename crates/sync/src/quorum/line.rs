@@ -113,6 +113,8 @@ struct Question {
     given: usize,
     at: Now,
     heard_at: Now,
+    /// When we first knew that the archive had read it.
+    seen_read_at: Option<Now>,
     /// How many bytes its connection had brought before.
     received_before: u64,
     received: Vec<Announcement>,
@@ -228,6 +230,7 @@ impl Line {
             given,
             at: cx.now,
             heard_at: cx.now,
+            seen_read_at: None,
             received_before: cx.conns.get(way.conn()).map_or(0, |open| open.received_bytes),
             received: Vec::new(),
             received_bytes: 0,
@@ -293,11 +296,16 @@ impl Line {
 
     /// Gives up on a question whose archive has fallen silent, or only drips.
     pub fn expire(&mut self, cx: &mut Cx, shared_rtt: Duration) {
-        let (State::Asked(question) | State::Answered(question, _)) = &self.state else { return };
+        let is_unanswered = matches!(self.state, State::Asked(_));
+        let (State::Asked(question) | State::Answered(question, _)) = &mut self.state else { return };
         let Some(open) = cx.conns.get(question.way.conn()) else { return self.fail() };
         let received_bytes = (open.received_bytes - question.received_before).min(FRAME_BYTES as u64);
         let earned = Duration::from_secs(received_bytes) / SLOWEST_REPLY_RATE;
         let heard_at = match question.way {
+            // Once it has read the question, its other talk is no sign that it will answer.
+            Way::Direct(_) if is_unanswered && open.has_read_until > question.at => {
+                open.heard_at.min(*question.seen_read_at.get_or_insert(cx.now) + earned)
+            }
             Way::Direct(_) => question.at.max(open.heard_at),
             // A go-between's heartbeats say nothing of the archive. Only much more may be its answer, arriving.
             Way::Through(_) => question.heard_at.max(open.heard_at.min(question.at + earned)),

@@ -199,15 +199,35 @@ fn a_wait_says_no_while_too_few_can_store_and_yes_once_they_can_even_after_a_res
 
 #[test]
 fn a_wait_says_no_beside_silent_archives_and_yes_once_they_speak_even_after_a_restart() {
-    let mut ring = with_a_gateway();
+    wait_beside_silent_archives(with_a_gateway(), ARCHIVES[1..].to_vec(), 5 * SECOND);
+}
+
+#[test]
+fn a_wait_says_no_as_soon_with_seats_and_whichever_archives_are_silent() {
+    let roster = roster_with_seats();
+    assert!(roster.seats_known_to(CAST.signers[GATEWAY].id()).is_some());
+    for before_restart in [SECOND / 8, 5 * SECOND] {
+        for speaker in SEATED {
+            let ring = Ring::under(roster.clone(), SEATED.into_iter().chain([GATEWAY]), |_| {});
+            let silent = SEATED.into_iter().filter(|&it| it != speaker).collect();
+            wait_beside_silent_archives(ring, silent, before_restart);
+        }
+        for (first, second) in ARCHIVES.into_iter().zip(ARCHIVES.into_iter().cycle().skip(1)) {
+            wait_beside_silent_archives(with_a_gateway(), vec![first, second], before_restart);
+        }
+    }
+}
+
+/// They answer no roll call, and say all else.
+fn wait_beside_silent_archives(mut ring: Ring, silent: Vec<Who>, before_restart: Duration) {
     // A gateway sends nothing until it has made one certain read.
     assert!(write_and_wait(&mut ring));
-    ring.tap = Box::new(|from, sent| match message(sent.clone()) {
-        Some(Message::Called { .. }) if ARCHIVES[1..].contains(&from) => Vec::new(),
+    ring.tap = Box::new(move |from, sent| match message(sent.clone()) {
+        Some(Message::Called { .. }) if silent.contains(&from) => Vec::new(),
         _ => vec![sent],
     });
     ring.save_quietly(GATEWAY);
-    ring.run_for(5 * SECOND);
+    ring.run_for(before_restart);
     ring.restart(GATEWAY);
     let now = ring.now;
     ring.engine(GATEWAY).await_announced(now);
