@@ -95,6 +95,7 @@ before any of this is in [the research](research.md). [The hard bugs](bugs/READM
 | | |
 |---|---|
 | [Reconciliation](reconciliation.md) | Finding what a peer has and we lack |
+| [One way to compare sets](one-comparison.md) | Envelopes are compared in parts, as all else is, and why requests are still passed on in four ways |
 | [Spreading](spreading.md) | Getting each batch to the other archives |
 | [Choosing archives](choosing-archives.md) | Measuring a line with padding, and referring gateways to fast ones |
 | [Thin lines](thin-lines.md) | Why home servers collapsed, and one budget for all connections |

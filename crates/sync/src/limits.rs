@@ -322,8 +322,10 @@ pub const WAITING_NOTE_BYTES: usize = 4 * MIB;
 pub const ENVELOPE_BYTES: usize = 32 * MIB;
 /// Envelopes held for one connection until their generation's record arrives.
 pub const EARLY_ENVELOPE_BYTES: usize = MIB;
-/// Twigs of a tree of notes that one message asks about.
-pub const SUBTREES_PER_MESSAGE: usize = 32;
+/// The most parts in which envelopes are compared.
+pub const PARTS_OF_ENVELOPES: usize = 256;
+/// Ids of envelopes in one answer to a comparison.
+pub const IDS_PER_MESSAGE: usize = 1_024;
 /// Rewraps that travel with one capsule.
 pub const REWRAPS_PER_CAPSULE: usize = 32;
 /// None is added once they take this much. Only those that name over a hundred heads come to that.

@@ -13,9 +13,9 @@ use blindmesh_seal::MachineId;
 use super::{Follower, HaveList};
 use crate::cx::Cx;
 use crate::limits::{LIVE_FOR, PARTS_PER_LIST};
+use crate::parts::{self, part_of};
 use crate::peers::Peer;
 use crate::refusal::Handled;
-use crate::statement::prefix;
 use crate::wire::{Message, PartDigest, ProducerRuns};
 use crate::{ConnId, Now, Refusal};
 
@@ -46,18 +46,10 @@ impl Model {
     }
 }
 
-/// Which of so many parts a producer is in.
-pub(super) fn part_of(producer: MachineId, parts: usize) -> usize {
-    usize::try_from((u128::from(prefix(producer.as_bytes())) * parts as u128) >> u64::BITS)
-        .expect("it is below `parts`")
-}
-
-pub(super) fn part_digests(list: &HaveList, parts: usize) -> Vec<PartDigest> {
-    let mut contents = vec![Vec::new(); parts];
-    for entry in list.iter() {
-        minicbor::encode(entry, &mut contents[part_of(entry.0, parts)]).expect("a Vec takes any write");
-    }
-    contents.iter().map(|bytes| PartDigest::of("blindmesh 1 part of a have-list", bytes)).collect()
+pub(super) fn part_digests(list: &HaveList, count: usize) -> Vec<PartDigest> {
+    let bytes = |entry| minicbor::to_vec(entry).expect("a Vec takes any write");
+    let entries = list.iter().map(|entry| (part_of(entry.0.as_bytes(), count), bytes(entry)));
+    parts::digests("blindmesh 1 part of a have-list", count, entries)
 }
 
 fn is_long(list: &HaveList) -> bool {
@@ -138,7 +130,8 @@ impl Follower {
     ) -> Handled {
         let model = self.beginnings.models.remove(&archive.conn).ok_or(Refusal::Unexpected)?;
         let same = BTreeSet::from_iter(same.iter().map(|&part| part as usize));
-        let alike = model.list.producers().filter(|&it| same.contains(&part_of(it, model.digests.len())));
+        let alike =
+            model.list.producers().filter(|&it| same.contains(&part_of(it.as_bytes(), model.digests.len())));
         let whole = alike.map(|producer| model.list.entry(producer)).chain(changes).collect();
         self.take_claims(cx, archive.id, whole, true);
         Ok(())

@@ -21,10 +21,10 @@ mod relay;
 mod report;
 mod retire;
 mod room;
+mod spreading;
 mod take;
 #[cfg(test)]
 mod tests;
-mod tree;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -42,16 +42,16 @@ pub(crate) use self::relay::Relayed;
 use self::report::PeerKeys;
 use self::retire::Retirement;
 pub use self::room::room_for_grants;
+use self::spreading::Spreading;
 use self::take::check_to_pass_on;
-use self::tree::Tree;
 pub(crate) use take::{NoteSource, has_sure_keys, keyed, take_bare_capsule, unkeyed_capsules, unkeyed_runs};
 
 use crate::cx::Cx;
 use crate::follower::{Claims, note_damage};
-use crate::limits::{NOTE_MESSAGE_BYTES, NOTES_PER_MESSAGE, SUBTREES_PER_MESSAGE};
+use crate::limits::{NOTE_MESSAGE_BYTES, NOTES_PER_MESSAGE};
 use crate::peers::Peer;
 use crate::refusal::Handled;
-use crate::wire::NoteMessage;
+use crate::wire::{Message, NoteMessage};
 use crate::{ConnId, Refusal};
 
 /// This part's right to write to the store.
@@ -60,7 +60,7 @@ const WRITES: Writes = Writes(());
 
 #[derive(Default)]
 pub(crate) struct Keys {
-    envelopes: Tree,
+    envelopes: Spreading,
     /// The stored envelopes, for while the index is being rebuilt.
     last_read: Vec<Note>,
     refused: Refused,
@@ -173,7 +173,7 @@ impl Keys {
 
     /// Works everything out afresh from the store, as after a start or after damage.
     pub fn recount(&mut self, cx: &mut Cx) {
-        self.envelopes = Tree::default();
+        self.envelopes = Spreading::default();
         self.forget_pulls();
         self.refile_envelopes(cx);
         self.begin_survey(cx);
@@ -288,9 +288,6 @@ impl Keys {
             NoteMessage::WantRewraps(_) if !peer.is_archive() || cx.role != Role::Archive => {
                 return Err(Refusal::Unexpected);
             }
-            NoteMessage::Explore { subtrees, .. } if subtrees.len() > SUBTREES_PER_MESSAGE => {
-                return Err(Refusal::TooMuch);
-            }
             NoteMessage::Want { ids, .. } if ids.len() > NOTES_PER_MESSAGE => return Err(Refusal::TooMuch),
             NoteMessage::WantRewraps(capsules) if capsules.len() > NOTES_PER_MESSAGE => {
                 return Err(Refusal::TooMuch);
@@ -307,8 +304,11 @@ impl Keys {
                 handouts::on_handouts(cx, peer, archive, handouts)?
             }
             NoteMessage::Push(notes) => self.on_pushed_notes(cx, peer, notes)?,
-            NoteMessage::Explore { step, subtrees } => self.give_branches(cx, conn, step, &subtrees),
-            NoteMessage::Branches { step, branches } => self.on_branches(cx, conn, step, branches),
+            NoteMessage::Compare { step, digests, after } => {
+                let ids = self.envelopes.unlike(&digests, after);
+                cx.send(conn, &Message::Notes(NoteMessage::Unlike { step, ids }))
+            }
+            NoteMessage::Unlike { step, ids } => self.on_unlike(cx, conn, step, ids),
             NoteMessage::Want { step, ids } => self.give_notes(cx, conn, step, ids),
             NoteMessage::Give { step, notes } => self.on_given_notes(cx, conn, step, notes)?,
         }
@@ -316,7 +316,7 @@ impl Keys {
     }
 
     fn refile_envelopes(&mut self, cx: &mut Cx) {
-        // If they cannot be read, the tree stays as it was until they next change.
+        // If they cannot be read, the set stays as it was until they next change.
         let envelopes = cx.store.envelopes().unwrap_or_default();
         let spreading = room::those_that_fit(cx.roster, standing(cx.roster, &envelopes));
         envelopes.iter().for_each(|note| self.envelopes.set(note.id(), spreading.contains(&note.id())));

@@ -1,4 +1,4 @@
-//! Fetching the envelopes that a peer has and we lack, by walking down its tree where it differs from ours.
+//! Fetching the envelopes that a peer has and we lack, by comparing their ids.
 //!
 //! We pull from one peer at a time, since after that the others mostly have nothing new.
 
@@ -7,24 +7,23 @@ use bytes::Bytes;
 
 use crate::cx::Cx;
 use crate::keys::Keys;
-use crate::limits::{HEDGE, NOTE_MESSAGE_BYTES, NOTES_PER_MESSAGE, PULL_TIMEOUT, SUBTREES_PER_MESSAGE};
+use crate::limits::{HEDGE, IDS_PER_MESSAGE, NOTE_MESSAGE_BYTES, NOTES_PER_MESSAGE, PULL_TIMEOUT};
 use crate::refusal::Handled;
-use crate::wire::{Branch, Digest, Message, NoteMessage, Subtree};
+use crate::wire::{Digest, Message, NoteMessage};
 use crate::{ConnId, Now};
 
-/// A walk down one peer's tree, with one request on its way.
+/// A pull from one peer, with one request on its way.
 pub(super) struct Pull {
-    /// The peer's root, as it last reported it before we began.
-    root: Digest,
+    /// The peer's digest, as it last reported it before we began.
+    digest: Digest,
     /// Numbers the request, so that a late answer to an abandoned pull is not taken for this one's.
     step: u64,
-    asked: Vec<Subtree>,
-    /// Still to be looked into, depth first, so that there are never many.
-    subtrees: Vec<Subtree>,
+    /// Where the next comparison begins, if one is left.
+    rest: Option<Option<NoteId>>,
     lacking: Vec<NoteId>,
     /// Those of the latest `Want`.
     wanted: Vec<NoteId>,
-    /// When it began, or last brought a new note. A liar's tree can go on for ever.
+    /// When it began, or last brought a new note. A liar's ids can go on for ever.
     progress_at: Now,
 }
 
@@ -41,21 +40,20 @@ impl Keys {
         if is_busy || cx.store.is_full() || cx.store.is_failed() {
             return;
         }
-        if let Some((conn, root)) = self.peer_with_news(cx) {
-            let (subtrees, progress_at) = (vec![Subtree::ROOT], cx.now);
-            let (asked, lacking, wanted) = Default::default();
-            let pull = Pull { root, step: 0, asked, subtrees, lacking, wanted, progress_at };
+        if let Some((conn, digest)) = self.peer_with_news(cx) {
+            let (lacking, wanted) = Default::default();
+            let pull = Pull { digest, step: 0, rest: Some(None), lacking, wanted, progress_at: cx.now };
             self.continue_pull(cx, conn, pull);
         }
     }
 
-    /// Picked at random, so that a peer whose root never stops changing cannot keep us from the rest.
+    /// Picked at random, so that a peer whose digest never stops changing cannot keep us from the rest.
     fn peer_with_news(&mut self, cx: &mut Cx) -> Option<(ConnId, Digest)> {
-        let (roster, ours) = (Digest::from(cx.roster.digest()), self.envelopes.root());
+        let (roster, ours) = (Digest::from(cx.roster.digest()), self.envelopes.digest());
         let news = self.peers.iter().filter_map(|(&conn, reports)| {
-            let root = reports.received.filter(|report| report.roster == roster)?.envelopes;
+            let digest = reports.received.filter(|report| report.roster == roster)?.envelopes;
             let is_free = !self.pulls.contains_key(&conn);
-            (is_free && root != ours && reports.pulled != Some(root)).then_some((conn, root))
+            (is_free && digest != ours && reports.pulled != Some(digest)).then_some((conn, digest))
         });
         let news: Vec<_> = news.collect();
         if news.is_empty() { None } else { cx.random_choice(&news).copied() }
@@ -64,17 +62,15 @@ impl Keys {
     fn continue_pull(&mut self, cx: &mut Cx, conn: ConnId, mut pull: Pull) {
         let step = cx.next_number();
         pull.lacking.retain(|id| !cx.store.has_note(id));
-        let request = if pull.lacking.len() >= NOTES_PER_MESSAGE || pull.subtrees.is_empty() {
-            let ids = pull.lacking.split_off(pull.lacking.len().saturating_sub(NOTES_PER_MESSAGE));
-            if ids.is_empty() {
-                self.peers.entry(conn).or_default().pulled = Some(pull.root);
-                return self.start_pull(cx);
-            }
+        let ids = pull.lacking.split_off(pull.lacking.len().saturating_sub(NOTES_PER_MESSAGE));
+        let request = if !ids.is_empty() {
             pull.wanted.clone_from(&ids);
             NoteMessage::Want { step, ids }
+        } else if let Some(after) = pull.rest.take() {
+            NoteMessage::Compare { step, digests: self.envelopes.part_digests(), after }
         } else {
-            pull.asked = pull.subtrees.split_off(pull.subtrees.len().saturating_sub(SUBTREES_PER_MESSAGE));
-            NoteMessage::Explore { step, subtrees: pull.asked.clone() }
+            self.peers.entry(conn).or_default().pulled = Some(pull.digest);
+            return self.start_pull(cx);
         };
         cx.send(conn, &Message::Notes(request));
         self.pulls.insert(conn, Pull { step, ..pull });
@@ -84,11 +80,9 @@ impl Keys {
         if self.pulls.get(&conn)?.step == step { self.pulls.remove(&conn) } else { None }
     }
 
-    pub(super) fn on_branches(&mut self, cx: &mut Cx, conn: ConnId, step: u64, branches: Vec<Branch>) {
+    pub(super) fn on_unlike(&mut self, cx: &mut Cx, conn: ConnId, step: u64, ids: Vec<NoteId>) {
         if let Some(mut pull) = self.answered_pull(conn, step) {
-            for (subtree, branch) in std::mem::take(&mut pull.asked).into_iter().zip(branches) {
-                self.envelopes.compare(subtree, branch, &mut pull.subtrees, &mut pull.lacking);
-            }
+            (pull.rest, pull.lacking) = (ids.get(IDS_PER_MESSAGE - 1).map(|&last| Some(last)), ids);
             self.continue_pull(cx, conn, pull);
         }
     }
@@ -123,11 +117,6 @@ impl Keys {
             }
             self.continue_pull(cx, conn, pull);
         }
-    }
-
-    pub(super) fn give_branches(&mut self, cx: &mut Cx, conn: ConnId, step: u64, of: &[Subtree]) {
-        let branches = of.iter().map(|&subtree| self.envelopes.branch(subtree)).collect();
-        cx.send(conn, &Message::Notes(NoteMessage::Branches { step, branches }));
     }
 
     pub(super) fn give_notes(&mut self, cx: &mut Cx, conn: ConnId, step: u64, ids: Vec<NoteId>) {

@@ -24,14 +24,14 @@ pub(super) struct PeerKeys {
     pub received: Option<KeyReport>,
     /// The reports of archives that only dial, as the archive at one end last passed them on to the analyst at the other.
     pub diallers: BTreeMap<MachineId, KeyReport>,
-    /// The root of the peer's envelopes when we last pulled all that it had.
+    /// The digest of the peer's envelopes when we last pulled all that it had.
     pub pulled: Option<Digest>,
 }
 
 impl Keys {
     /// Changes whenever the envelopes here do.
     pub fn envelopes_digest(&mut self) -> [u8; 32] {
-        self.envelopes.root().into()
+        self.envelopes.digest().into()
     }
 
     /// How the rewrap stands on each archive that can be asked, and has the same roster as this node.
@@ -58,7 +58,7 @@ impl Keys {
         if !self.refused.is_empty() {
             return 0;
         }
-        let ours = self.envelopes.root();
+        let ours = self.envelopes.digest();
         self.archive_reports(cx).values().filter(|(_, report)| report.envelopes == ours).count()
     }
 
@@ -159,7 +159,7 @@ impl Keys {
             return;
         }
         self.note_if_spread(cx);
-        let (roster, envelopes) = (cx.roster.digest().into(), self.envelopes.root());
+        let (roster, envelopes) = (cx.roster.digest().into(), self.envelopes.digest());
         let report = KeyReport { roster, envelopes, rewraps: self.rewrap_report(cx) };
         let mut untold = Vec::new();
         for (&conn, reports) in self.peers.iter_mut().filter(|(_, reports)| reports.sent != Some(report)) {

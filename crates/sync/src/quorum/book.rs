@@ -12,7 +12,7 @@ use rangemap::RangeSet;
 
 use super::announcement::Verified;
 use crate::limits::{ANNOUNCED_BYTES_PER_PRODUCER, PARTS_PER_CALL};
-use crate::statement::prefix;
+use crate::parts;
 use crate::wire::PartDigest;
 
 /// How many runs a page remembers having replaced.
@@ -80,21 +80,14 @@ impl Parts {
     fn part_of(&self, producer: MachineId) -> Option<usize> {
         match self {
             Self::Named(producers) => producers.binary_search(&producer).ok(),
-            Self::Ranges(count) => {
-                usize::try_from((u128::from(prefix(producer.as_bytes())) * *count as u128) >> u64::BITS).ok()
-            }
+            Self::Ranges(count) => Some(parts::part_of(producer.as_bytes(), *count)),
         }
     }
 
     /// Each part's digest, given the pages' digests in the order of their producers.
     fn digests(&self, pages: impl Iterator<Item = (MachineId, PartDigest)>) -> Vec<PartDigest> {
-        let mut joined = vec![Vec::new(); self.count()];
-        for (producer, PartDigest(digest)) in pages {
-            if let Some(part) = self.part_of(producer) {
-                joined[part].extend(digest);
-            }
-        }
-        joined.iter().map(|bytes| PartDigest::of("blindmesh 1 part of a book", bytes)).collect()
+        let pages = pages.filter_map(|(producer, digest)| Some((self.part_of(producer)?, digest.0)));
+        parts::digests("blindmesh 1 part of a book", self.count(), pages)
     }
 
     /// The digests that a book would have if it had just these runs, and replaced none by another.

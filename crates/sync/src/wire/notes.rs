@@ -3,15 +3,14 @@
 #![allow(missing_docs, reason = "a message's comment covers its fields")]
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
 
 use blindmesh_seal::{CapsuleId, MachineId, NoteId};
 use bytes::Bytes;
 use minicbor::bytes::ByteArray;
 use minicbor::{Decode, Encode};
 
-use super::{blob, bounded};
-use crate::limits::{HANDOUTS_PER_MESSAGE, SUBTREES_PER_MESSAGE};
+use super::{PartDigest, blob, bounded};
+use crate::limits::{HANDOUTS_PER_MESSAGE, IDS_PER_MESSAGE, PARTS_OF_ENVELOPES};
 
 /// The hash of a set of notes, or of a roster.
 pub type Digest = ByteArray<32>;
@@ -23,10 +22,14 @@ pub enum NoteMessage {
     #[n(0)] Report(#[n(0)] KeyReport),
     /// Notes that the sender has just made, or just had from their author.
     #[n(1)] Push(#[cbor(n(0), with = "blob::list")] Vec<Bytes>),
-    /// Asks what lies under these subtrees of the peer's tree of envelopes.
-    #[n(2)] Explore { #[n(0)] step: u64, #[n(1)] subtrees: Vec<Subtree> },
-    /// Answers the `Explore` of that step.
-    #[n(3)] Branches { #[n(0)] step: u64, #[cbor(n(1), decode_with = "bounded::list::<_, _, SUBTREES_PER_MESSAGE>")] branches: Vec<Branch> },
+    /// Asks for the ids of the envelopes in the parts whose digests are not these, from the first or `after` one.
+    #[n(2)] Compare {
+        #[n(0)] step: u64,
+        #[cbor(n(1), decode_with = "bounded::list::<_, _, PARTS_OF_ENVELOPES>")] digests: Vec<PartDigest>,
+        #[n(2)] after: Option<NoteId>,
+    },
+    /// Answers the `Compare` of that step. There may be more if it is full.
+    #[n(3)] Unlike { #[n(0)] step: u64, #[cbor(n(1), decode_with = "bounded::list::<_, _, IDS_PER_MESSAGE>")] ids: Vec<NoteId> },
     /// Asks for notes.
     #[n(4)] Want { #[n(0)] step: u64, #[n(1)] ids: Vec<NoteId> },
     /// Answers the `Want` of that step.
@@ -75,50 +78,6 @@ pub struct RewrapReport {
 pub struct Serial {
     #[n(0)] pub session: u64,
     #[n(1)] pub number: u64,
-}
-
-/// What lies under a [`Subtree`].
-#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
-#[rustfmt::skip]
-pub enum Branch {
-    /// All its ids, if they are few.
-    #[n(0)] Leaf(#[n(0)] Vec<NoteId>),
-    /// The hashes of its sixteen children.
-    #[n(1)] Fork(#[n(0)] Vec<Digest>),
-}
-
-/// The ids that start with some hex digits: those digits, after a leading 1.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
-#[cbor(transparent)]
-pub struct Subtree(#[n(0)] u64);
-
-impl Subtree {
-    pub const ROOT: Self = Self(1);
-    /// Nobody can afford to make a leaf's worth of ids that share this many digits.
-    pub const MAX_DEPTH: u32 = 15;
-
-    pub fn above(id: &NoteId, depth: u32) -> Self {
-        let digits = u64::from_be_bytes(*id.as_bytes().first_chunk().expect("an id has 32 bytes"));
-        Self(1 << (4 * depth) | digits.unbounded_shr(64 - 4 * depth))
-    }
-
-    pub fn children(self) -> impl Iterator<Item = Self> {
-        (0..if self.depth() < Self::MAX_DEPTH { 16 } else { 0 }).map(move |digit| Self(self.0 << 4 | digit))
-    }
-
-    pub fn ids(self) -> RangeInclusive<NoteId> {
-        let first = self.0.unbounded_shl(64 - 4 * self.depth());
-        let id = |digits: u64, rest: u8| {
-            let mut bytes = [rest; 32];
-            bytes[..8].copy_from_slice(&digits.to_be_bytes());
-            NoteId::from_bytes(bytes)
-        };
-        id(first, 0)..=id(first | u64::MAX >> (4 * self.depth()), 0xff)
-    }
-
-    fn depth(self) -> u32 {
-        self.0.checked_ilog2().unwrap_or(0) / 4
-    }
 }
 
 impl NoteMessage {

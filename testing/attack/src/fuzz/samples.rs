@@ -59,9 +59,13 @@ fn rare_messages() -> Vec<Message> {
     let notes = [
         NoteMessage::Push(vec![note().bytes().clone()]),
         NoteMessage::PassOn { archive: producer, notes: vec![note().bytes().clone()] },
-        NoteMessage::Explore { step: 1, subtrees: vec![Subtree::ROOT] },
+        NoteMessage::Compare {
+            step: 1,
+            digests: vec![blindmesh_sync::wire::PartDigest([1; 16]); 3],
+            after: None,
+        },
         NoteMessage::WantRewraps(vec![blindmesh_seal::CapsuleId::from_bytes([7; 32])]),
-        NoteMessage::Branches { step: 1, branches: vec![Branch::Fork(vec![[1; 32].into(); 16])] },
+        NoteMessage::Unlike { step: 1, ids: vec![note().id()] },
         NoteMessage::Want { step: 1, ids: vec![note().id()] },
         NoteMessage::Give { step: 1, notes: vec![note().bytes().clone()] },
     ];
