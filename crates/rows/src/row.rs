@@ -59,7 +59,14 @@ impl<'a> Row<'a> {
 
     /// Its instrument, its time and its values by name. Numbers are compared as numbers, and empty values are ignored.
     pub fn id(&self) -> RowId {
-        let values = self.layout.columns.iter().map(|column| hash(column.seed, self.value(column)));
+        self.id_while(|_| {})
+    }
+
+    /// The same, and `visit` gets each of its [values](Self::values), so that none is read twice.
+    #[inline]
+    pub fn id_while(&self, mut visit: impl FnMut(Value<'a>)) -> RowId {
+        let values = self.layout.columns.iter().zip(self.values().inspect(|it| visit(*it)));
+        let values = values.map(|(column, value)| hash(column.seed, value));
         RowId(values.fold(self.hash_of_time(self.layout.seed, true), u128::wrapping_add))
     }
 

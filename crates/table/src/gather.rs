@@ -7,10 +7,10 @@ use anyhow::Result;
 use parking_lot::{Condvar, Mutex};
 
 use crate::input::{Mesh, Piece};
+use crate::relay::{join, threads};
 use crate::scan::{Job, Records, Scan, Scanned};
 use crate::sorter::Sorter;
 
-const MAX_THREADS: usize = 8;
 /// So much may be fetched and not yet scanned.
 const WAITING_BYTES: usize = 48 << 20;
 
@@ -39,7 +39,7 @@ struct Unsorted<'a> {
 pub fn gather(jobs: Vec<Job>, mesh: &mut dyn Mesh, sorter: &Sorter) -> Result<Vec<(usize, Scanned)>> {
     let (jobs, idle): (Vec<_>, Vec<_>) = jobs.into_iter().partition(|it| !it.plan.steps.is_empty());
     let wanted = Vec::from_iter(jobs.iter().map(|it| (it.place.0, it.plan.ranges())));
-    let threads = thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS).min(jobs.len());
+    let threads = threads().min(jobs.len());
     let budget = Budget::default();
     let (begin, begun) = mpsc::channel();
     let begun = Mutex::new(begun);
@@ -67,7 +67,7 @@ pub fn gather(jobs: Vec<Job>, mesh: &mut dyn Mesh, sorter: &Sorter) -> Result<Ve
             idle.into_iter().map(|it| (it.place.0, Scan::new(it).finish(Ok(()), &mut nothing))),
         );
         for worker in workers {
-            all.extend(worker.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?);
+            all.extend(join(worker)?);
         }
         fetched.map(|()| all)
     })

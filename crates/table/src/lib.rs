@@ -4,6 +4,7 @@
 //! - `gather` fetches those, and has threads `scan` each file into `record`s and `trouble`s.
 //! - `sorter` puts the records in order of station and time, in bounded memory. `once` drops those that repeat.
 //! - `table` is the result, which `write` spells out. `session` has each kind of query, with `gaps`, `repeats` and `dataset`.
+//! - `relay` spreads the sorter's unpacking, and the spelling, over threads.
 
 mod columns;
 #[cfg(feature = "arrow")]
@@ -16,6 +17,7 @@ mod once;
 mod plan;
 mod query;
 mod record;
+mod relay;
 mod repeats;
 mod scan;
 mod session;

@@ -1,6 +1,6 @@
 //! A row as bytes, in which form it is sorted. Only this program reads them, and only while it runs.
 
-use blindmesh_rows::Value;
+use blindmesh_rows::{Row, Value};
 
 use crate::query::Moment;
 
@@ -34,7 +34,6 @@ pub struct Head {
     pub line: u64,
     /// Its place among the sources of its file.
     pub source: u32,
-    pub id: u64,
     pub time: Option<Moment>,
     pub flags: u8,
 }
@@ -43,7 +42,8 @@ pub struct Head {
 pub struct Record<'a>(pub &'a [u8]);
 
 impl Head {
-    pub fn write<'a>(&self, values: impl Iterator<Item = Value<'a>>, out: &mut Vec<u8>) {
+    /// `visit` gets each of the row's values.
+    pub fn write(&self, row: Row, mut visit: impl FnMut(Value), out: &mut Vec<u8>) {
         let (start, time) = (out.len(), self.time);
         let bit = |bit: u8, is_set: fn(Moment) -> bool| if time.is_some_and(is_set) { bit } else { 0 };
         let flags =
@@ -54,11 +54,16 @@ impl Head {
         head[16..20].copy_from_slice(&self.file.to_le_bytes());
         head[20..24].copy_from_slice(&u32::try_from(self.line).unwrap_or(u32::MAX).to_le_bytes());
         head[24..28].copy_from_slice(&self.source.to_le_bytes());
-        head[28..36].copy_from_slice(&self.id.to_le_bytes());
         head[36..40].copy_from_slice(&time.and_then(|it| it.offset_s).unwrap_or(0).to_le_bytes());
         head[40] = self.flags | flags;
         out.extend_from_slice(&head);
-        write_values(values, out);
+        let mut end = out.len();
+        let id = row.id_while(|value| {
+            visit(value);
+            write_value(value, out, &mut end);
+        });
+        out.truncate(end);
+        out[start + 28..start + 36].copy_from_slice(&(id.0 as u64).to_le_bytes());
         let len = (out.len() - start) as u32;
         out[start..start + 4].copy_from_slice(&len.to_le_bytes());
     }
@@ -67,25 +72,26 @@ impl Head {
 /// Empty values at the end are left out, so equal rows have equal bytes.
 pub fn write_values<'a>(values: impl Iterator<Item = Value<'a>>, out: &mut Vec<u8>) {
     let mut end = out.len();
-    for value in values {
-        match value {
-            Value::Empty => {
-                out.push(EMPTY);
-                continue;
-            }
-            Value::Number(number) => {
-                out.push(NUMBER);
-                out.extend_from_slice(&number.to_le_bytes());
-            }
-            Value::Text(text) => {
-                out.push(TEXT);
-                out.extend_from_slice(&(text.len() as u32).to_le_bytes());
-                out.extend_from_slice(text.as_bytes());
-            }
-        }
-        end = out.len();
-    }
+    values.for_each(|value| write_value(value, out, &mut end));
     out.truncate(end);
+}
+
+/// `end` is that of the last value which is not empty.
+#[inline]
+fn write_value(value: Value, out: &mut Vec<u8>, end: &mut usize) {
+    match value {
+        Value::Empty => return out.push(EMPTY),
+        Value::Number(number) => {
+            out.push(NUMBER);
+            out.extend_from_slice(&number.to_le_bytes());
+        }
+        Value::Text(text) => {
+            out.push(TEXT);
+            out.extend_from_slice(&(text.len() as u32).to_le_bytes());
+            out.extend_from_slice(text.as_bytes());
+        }
+    }
+    *end = out.len();
 }
 
 /// The first of some values, and the rest.

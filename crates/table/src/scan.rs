@@ -396,18 +396,19 @@ impl Lines<'_> {
         let is_new = role == Role::New;
         source.rows += u64::from(is_new);
         time.inspect(|it| source.zones[usize::from(it.offset_s.is_some())] |= is_new);
-        let values = row.values().zip(&mut source.kinds).map(|(value, kinds)| {
+        let mut kinds = source.kinds.iter_mut();
+        let note_kind = |value: Value| {
+            let kinds = kinds.next().expect("a source has those of each column");
             kinds[usize::from(matches!(value, Value::Text(_)))] |= is_new && value != Value::Empty;
-            value
-        });
+        };
         let flags = match role {
             Role::Old => OLD,
             Role::Retracted => RETRACTED,
             Role::New | Role::Hidden => 0,
         };
         let flags = flags | if row.is_dated() { DATED } else { 0 };
-        Head { station, file: file as u32, line, source: at as u32, id: row.id().0 as u64, time, flags }
-            .write(values, records.buffer());
+        Head { station, file: file as u32, line, source: at as u32, time, flags }
+            .write(row, note_kind, records.buffer());
         times
     }
 

@@ -361,5 +361,5 @@ fn write(table: &Table, output: &mut Output, notes: &mut Notes) -> Result<()> {
     let mut columns = output.columns().clone();
     let places = table.widen(&mut columns, |_, _| true, notes)?;
     output.begin(columns, table.query, notes)?;
-    table.each(notes, |it| output.write(table.reading(it, &places)))
+    output.write_table(table, &places, notes)
 }

@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use arrow_array::builder::{Float64Builder, StringBuilder, TimestampMicrosecondBuilder};
 use arrow_array::{ArrayRef, RecordBatch};
 use arrow_ipc::writer::StreamWriter;
-use arrow_schema::{DataType, Field, Schema, SchemaRef, TimeUnit};
+use arrow_schema::{DataType, Field, FieldRef, Schema, SchemaRef, TimeUnit};
 use blindmesh_rows::Value;
 use parquet::arrow::ArrowWriter;
 use parquet::basic::{Compression, Encoding};
@@ -50,7 +50,7 @@ enum Values {
 
 impl<W: Write + Send> Parquet<W> {
     pub fn new(sink: W, columns: &Columns, query: &Query) -> Result<Self> {
-        let batch = Batch::new(columns, query)?;
+        let batch = Batch::new(schema_of(columns, query)?);
         let properties = WriterProperties::builder()
             .set_compression(Compression::SNAPPY)
             .set_column_dictionary_enabled("time".into(), false)
@@ -62,13 +62,21 @@ impl<W: Write + Send> Parquet<W> {
     }
 
     pub fn write(&mut self, reading: Reading) -> Result<()> {
-        if self.batch.add(reading) {
-            self.writer.write(&self.batch.take()?)?;
-            if self.writer.memory_size() > GROUP_BYTES {
-                self.writer.flush()?;
-            }
+        if !self.batch.add(reading) {
+            return Ok(());
         }
-        Ok(())
+        let rows = self.batch.take()?;
+        self.put(&rows)
+    }
+
+    pub fn schema(&self) -> SchemaRef {
+        self.batch.schema.clone()
+    }
+
+    /// Takes a batch of its schema, in place of single rows.
+    pub fn put(&mut self, rows: &RecordBatch) -> Result<()> {
+        self.writer.write(rows)?;
+        if self.writer.memory_size() > GROUP_BYTES { Ok(self.writer.flush()?) } else { Ok(()) }
     }
 
     pub fn finish(mut self) -> Result<W> {
@@ -79,12 +87,21 @@ impl<W: Write + Send> Parquet<W> {
 
 impl<W: Write> Stream<W> {
     pub fn new(sink: W, columns: &Columns, query: &Query) -> Result<Self> {
-        let batch = Batch::new(columns, query)?;
+        let batch = Batch::new(schema_of(columns, query)?);
         Ok(Self { writer: StreamWriter::try_new(sink, &batch.schema)?, batch })
     }
 
     pub fn write(&mut self, reading: Reading) -> Result<()> {
         if self.batch.add(reading) { Ok(self.writer.write(&self.batch.take()?)?) } else { Ok(()) }
+    }
+
+    pub fn schema(&self) -> SchemaRef {
+        self.batch.schema.clone()
+    }
+
+    /// Takes a batch of its schema, in place of single rows.
+    pub fn put(&mut self, rows: &RecordBatch) -> Result<()> {
+        Ok(self.writer.write(rows)?)
     }
 
     pub fn finish(mut self) -> Result<W> {
@@ -93,8 +110,13 @@ impl<W: Write> Stream<W> {
     }
 }
 
-impl Batch {
-    fn new(columns: &Columns, query: &Query) -> Result<Self> {
+pub fn batch_of<'a>(schema: &SchemaRef, readings: impl Iterator<Item = Reading<'a>>) -> Result<RecordBatch> {
+    let mut batch = Batch::new(schema.clone());
+    readings.for_each(|it| _ = batch.add(it));
+    batch.take()
+}
+
+fn schema_of(columns: &Columns, query: &Query) -> Result<SchemaRef> {
         ensure!(
             columns.zones != [true; 2],
             "some of these times have a zone and some have none, and one column cannot hold both: give theirs with --zone"
@@ -106,30 +128,33 @@ impl Batch {
             .or(columns.zones[1].then_some("UTC"))
             .map(Arc::from);
         let own_types =
-            [DataType::Utf8, DataType::Timestamp(TimeUnit::Microsecond, zone.clone()), DataType::Utf8];
+            [DataType::Utf8, DataType::Timestamp(TimeUnit::Microsecond, zone), DataType::Utf8];
         let own = OWN_COLUMNS.into_iter().zip(own_types).map(|(name, kind)| Field::new(name, kind, true));
         let loggers = columns.all.iter().zip(columns.titles()).map(|(column, title)| {
             let unit = Some(("unit".to_owned(), column.unit.clone())).filter(|it| !it.1.is_empty());
             let kind = if column.has_text { DataType::Utf8 } else { DataType::Float64 };
             Field::new(title, kind, true).with_metadata(std::collections::HashMap::from_iter(unit))
         });
-        let builder = |has_text| {
-            if has_text {
-                Values::Texts(StringBuilder::with_capacity(0, 0))
-            } else {
-                Values::Numbers(Float64Builder::with_capacity(0))
-            }
+        Ok(Arc::new(Schema::new(Vec::from_iter(own.chain(loggers)))))
+}
+
+impl Batch {
+    fn new(schema: SchemaRef) -> Self {
+        let (own, loggers) = schema.fields().split_at(OWN_COLUMNS.len());
+        let builder = |field: &FieldRef| match field.data_type() {
+            DataType::Utf8 => Values::Texts(StringBuilder::with_capacity(0, 0)),
+            _ => Values::Numbers(Float64Builder::with_capacity(0)),
         };
-        Ok(Self {
-            schema: Arc::new(Schema::new(Vec::from_iter(own.chain(loggers)))),
+        Self {
             stations: StringBuilder::new(),
-            times: TimestampMicrosecondBuilder::new().with_timezone_opt(zone),
+            times: TimestampMicrosecondBuilder::new().with_data_type(own[1].data_type().clone()),
             files: StringBuilder::new(),
-            values: columns.all.iter().map(|it| builder(it.has_text)).collect(),
+            values: loggers.iter().map(builder).collect(),
             bytes: 0,
-            starts: vec![0; columns.all.len()],
+            starts: vec![0; loggers.len()],
             spelled: Vec::new(),
-        })
+            schema,
+        }
     }
 
     /// Says whether it is full.

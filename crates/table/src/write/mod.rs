@@ -12,13 +12,18 @@ use blindmesh_rows::Value;
 #[cfg(feature = "arrow")]
 pub(crate) use self::arrow::Parquet;
 #[cfg(feature = "arrow")]
-use self::arrow::Stream;
+use self::arrow::{Stream, batch_of};
 use self::text::Text;
 use crate::columns::Columns;
 use crate::input::LoggerFile;
 use crate::query::{Moment, Query};
-use crate::record::{split_value, write_values};
+use crate::record::{Record, split_value, write_values};
+use crate::relay::relay;
+use crate::table::{Places, Table};
 use crate::trouble::Notes;
+
+/// One thread spells rows that come to about so much.
+const LOT_BYTES: usize = 2 << 20;
 
 type Sink<'a> = Box<dyn Write + Send + 'a>;
 
@@ -64,6 +69,19 @@ pub(crate) struct Reading<'a> {
     pub values: &'a [u8],
     /// The column of each of those, if it is shown.
     pub places: &'a [Option<usize>],
+}
+
+/// Some of a table's rows, which one thread spells.
+struct Lot<'a> {
+    records: Vec<u8>,
+    table: &'a Table<'a>,
+    places: &'a Places,
+}
+
+impl Lot<'_> {
+    fn readings(&self) -> impl Iterator<Item = Reading<'_>> {
+        Record::each_of(&self.records).map(|it| self.table.reading(it, self.places))
+    }
 }
 
 impl<'a> Reading<'a> {
@@ -130,6 +148,43 @@ impl<'a> Output<'a> {
             Some(Writer::Parquet(parquet)) => parquet.write(reading),
             #[cfg(feature = "arrow")]
             Some(Writer::Arrow(stream)) => stream.write(reading),
+            Some(Writer::Unbegun(_)) | None => unreachable!("a table is begun before it has rows"),
+        }
+    }
+
+    /// Writes every row of a table, on several threads.
+    pub(crate) fn write_table(&mut self, table: &Table, places: &Places, notes: &mut Notes) -> Result<()> {
+        // A row takes room for each of the table's columns, however few it has.
+        let column_bytes: usize = self.columns.all.iter().map(|it| it.name.len() + 8).sum();
+        let cut = |begin: &mut dyn FnMut(_) -> Result<()>| {
+            let (mut records, mut bytes) = (Vec::new(), 0);
+            table.each(notes, |record| {
+                records.extend_from_slice(record.0);
+                bytes += record.0.len() + table.files[record.file()].name.len() + column_bytes;
+                if bytes < LOT_BYTES {
+                    return Ok(());
+                }
+                let next = Vec::with_capacity(records.capacity());
+                bytes = 0;
+                begin(Lot { records: std::mem::replace(&mut records, next), table, places })
+            })?;
+            if records.is_empty() { Ok(()) } else { begin(Lot { records, table, places }) }
+        };
+        match &mut self.writer {
+            Some(Writer::Text(text)) => {
+                let speller = text.speller.clone();
+                relay(cut, |lot| Ok(speller.spell_all(lot.readings())), |it| text.put(&it))
+            }
+            #[cfg(feature = "arrow")]
+            Some(Writer::Parquet(parquet)) => {
+                let schema = parquet.schema();
+                relay(cut, |lot| batch_of(&schema, lot.readings()), |it| parquet.put(&it))
+            }
+            #[cfg(feature = "arrow")]
+            Some(Writer::Arrow(stream)) => {
+                let schema = stream.schema();
+                relay(cut, |lot| batch_of(&schema, lot.readings()), |it| stream.put(&it))
+            }
             Some(Writer::Unbegun(_)) | None => unreachable!("a table is begun before it has rows"),
         }
     }

@@ -13,13 +13,18 @@ const BUFFER_BYTES: usize = 128 << 10;
 
 pub struct Text<W: Write> {
     out: BufWriter<W>,
-    format: Format,
     titles: Option<Vec<String>>,
+    pub speller: Speller,
+    line: Vec<u8>,
+}
+
+#[derive(Clone)]
+pub struct Speller {
+    format: Format,
     /// Each title as a key of JSON, after a comma.
     keys: Vec<String>,
     quoting: csv_core::Writer,
     starts: Vec<usize>,
-    line: Vec<u8>,
     /// The last station and the last file, each with its spelling.
     spelled: [(String, Vec<u8>); 2],
 }
@@ -28,14 +33,16 @@ impl<W: Write> Text<W> {
     pub fn new(sink: W, format: Format) -> Self {
         let (titles, keys, starts, line, spelled) = Default::default();
         let out = BufWriter::with_capacity(BUFFER_BYTES, sink);
-        Self { out, format, titles, keys, quoting: csv_core::Writer::new(), starts, line, spelled }
+        let speller = Speller { format, keys, quoting: csv_core::Writer::new(), starts, spelled };
+        Self { out, titles, speller, line }
     }
 
     pub fn set_titles(&mut self, titles: Vec<String>, notes: &mut Notes) -> Result<()> {
         if self.titles.as_ref() == Some(&titles) {
             return Ok(());
         }
-        if self.format != Format::Json {
+        let Speller { format, keys, quoting, starts, .. } = &mut self.speller;
+        if *format != Format::Json {
             if self.titles.is_some() {
                 notes.warn(
                     "header",
@@ -45,18 +52,41 @@ impl<W: Write> Text<W> {
             let mut header = OWN_COLUMNS.join(",").into_bytes();
             for title in &titles {
                 header.push(b',');
-                spell_text(title, self.format, &self.quoting, &mut header);
+                spell_text(title, *format, quoting, &mut header);
             }
             header.push(b'\n');
             self.out.write_all(&header)?;
         }
-        self.keys = titles.iter().map(|it| format!(",{}:", serde_json::Value::from(it.as_str()))).collect();
-        (self.starts, self.titles) = (vec![0; titles.len()], Some(titles));
+        *keys = titles.iter().map(|it| format!(",{}:", serde_json::Value::from(it.as_str()))).collect();
+        (*starts, self.titles) = (vec![0; titles.len()], Some(titles));
         Ok(())
     }
 
     pub fn write(&mut self, reading: Reading) -> Result<()> {
-        let Self { format, keys, quoting, starts, line, spelled, .. } = self;
+        self.line.clear();
+        self.speller.spell(reading, &mut self.line);
+        Ok(self.out.write_all(&self.line)?)
+    }
+
+    /// Takes lines that its speller has made.
+    pub fn put(&mut self, lines: &[u8]) -> Result<()> {
+        Ok(self.out.write_all(lines)?)
+    }
+
+    pub fn flush(&mut self) -> Result<()> {
+        Ok(self.out.flush()?)
+    }
+}
+
+impl Speller {
+    pub fn spell_all<'a>(&self, readings: impl Iterator<Item = Reading<'a>>) -> Vec<u8> {
+        let (mut speller, mut lines) = (self.clone(), Vec::with_capacity(super::LOT_BYTES));
+        readings.for_each(|it| speller.spell(it, &mut lines));
+        lines
+    }
+
+    fn spell(&mut self, reading: Reading, line: &mut Vec<u8>) {
+        let Self { format, keys, quoting, starts, spelled } = self;
         for ((last, spelling), name) in spelled.iter_mut().zip([reading.station, reading.file]) {
             if last != name || spelling.is_empty() {
                 name.clone_into(last);
@@ -67,7 +97,6 @@ impl<W: Write> Text<W> {
         let is_json = *format == Format::Json;
         let either =
             |json: &'static str, csv: &'static str| if is_json { json.as_bytes() } else { csv.as_bytes() };
-        line.clear();
         line.extend_from_slice(either("{\"station\":", ""));
         line.extend_from_slice(&spelled[0].1);
         line.extend_from_slice(either(
@@ -91,11 +120,6 @@ impl<W: Write> Text<W> {
             }
         }
         line.extend_from_slice(either("}\n", "\n"));
-        Ok(self.out.write_all(line)?)
-    }
-
-    pub fn flush(&mut self) -> Result<()> {
-        Ok(self.out.flush()?)
     }
 }
 
