@@ -407,8 +407,11 @@ impl Lines<'_> {
             Role::New | Role::Hidden => 0,
         };
         let flags = flags | if row.is_dated() { DATED } else { 0 };
-        Head { station, file: file as u32, line, source: at as u32, time, flags }
-            .write(row, note_kind, records.buffer());
+        Head { station, file: file as u32, line, source: at as u32, time, flags }.write(
+            row,
+            note_kind,
+            records.buffer(),
+        );
         times
     }
 

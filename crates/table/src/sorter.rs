@@ -161,8 +161,9 @@ impl Sorter {
         drop(spill);
         let packed = self.key.open_in_place(nonce_of(nonce), Aad::empty(), &mut sealed);
         let packed = packed.map_err(|_| anyhow!("the disk has changed them"))?;
-        let mut plain =
-            Vec::with_capacity(zstd_safe::get_frame_content_size(packed).ok().flatten().unwrap_or(0) as usize);
+        let mut plain = Vec::with_capacity(
+            zstd_safe::get_frame_content_size(packed).ok().flatten().unwrap_or(0) as usize,
+        );
         unpacker.decompress(&mut plain, packed).map_err(|code| anyhow!(zstd_safe::get_error_name(code)))?;
         Ok(plain)
     }

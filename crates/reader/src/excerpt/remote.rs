@@ -8,26 +8,32 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use blindmesh_roster::Roster;
 use blindmesh_seal::{Batch, BatchId, BatchRef, Head, MAX_POSITION, MachineId, ObjectId};
 use blindmesh_store::Run;
-use blindmesh_sync::limits::QUERY_RANGE_BYTES;
+use blindmesh_sync::limits::{QUERY_RANGE_BYTES, QUERY_RANGES};
 use blindmesh_sync::{Certainty, Query, Roll};
 use blindmesh_unseal::object_keys;
 use bytes::Bytes;
-use futures_util::future::{BoxFuture, join, try_join_all};
+use futures_util::future::{BoxFuture, join, join_all, try_join_all};
+use futures_util::{FutureExt, StreamExt, stream};
+use tokio::task::unconstrained;
 
 use super::FEW_POSITIONS;
 use super::source::{Labelled, NoShortcut, OpenBatch, Source, Tried};
 use crate::fetch::cache::Cache;
 use crate::fetch::object::{Located, Opened};
+use crate::fetch::ranges::Ciphertext;
 use crate::fetch::rebuild::Plaintext;
 use crate::keys::seeds::Effort;
 use crate::library::Address;
 use crate::reader::Parts;
-use crate::tasks::blocking;
+use crate::tasks::{ahead, at_once, blocking};
 use crate::whole::Unanswered;
 use crate::{Demand, Reader};
 
 /// No sheet or repack is longer, packed or not.
 const MAX_SHEET_BYTES: u64 = 4 << 20;
+/// One task fetches and opens so many small objects.
+const SMALL_TOGETHER: usize = 4 * QUERY_RANGES;
+const LOTS_AT_ONCE: usize = 8;
 
 /// The batches and sheets that reads have lately fetched.
 #[derive(Default)]
@@ -312,6 +318,26 @@ impl Source for Remote {
             let (reader, runs) = (Reader::of(self.parts.clone()), || Ok(self.runs_of(open.batch.producer())));
             reader.demanding(self.demand).read_unlisted(self, &open.locate(object), range, runs).await.ok()
         })
+    }
+
+    fn read_small(&self, addresses: Vec<Address>) -> BoxFuture<'_, Vec<Option<Bytes>>> {
+        let read_lot = |lot: Vec<Address>| {
+            let (ranges, mesh) = (self.parts.ranges.clone(), self.roster.mesh());
+            ahead(async move {
+                let fetch = |&Address { batch, index, id, size, .. }: &Address| {
+                    let (ranges, object) = (&ranges, Ciphertext { id, size, batch, index });
+                    async move { ranges.fetch(object, &(0..size)).await }
+                };
+                // If the task had to yield after so many answers, all the others would be polled again each time.
+                let fetched = unconstrained(join_all(Vec::from_iter(lot.iter().map(fetch)))).await;
+                let open = move |(address, ciphertext): (Address, Option<Bytes>)| {
+                    at_once(Plaintext::read_all(Opened::at(mesh, &address, ciphertext?)?)).ok()
+                };
+                blocking(move || Vec::from_iter(lot.into_iter().zip(fetched).map(open))).await
+            })
+        };
+        let lots = Vec::from_iter(addresses.chunks(SMALL_TOGETHER).map(<[_]>::to_vec));
+        stream::iter(lots).map(read_lot).buffered(LOTS_AT_ONCE).concat().boxed()
     }
 
     fn remember(&self, batch: &Batch) {

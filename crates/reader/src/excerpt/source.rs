@@ -61,6 +61,11 @@ pub(crate) trait Source: Send + Sync {
         Box::pin(async { None })
     }
 
+    /// The plaintexts of many small objects that are no deltas, as far as they can be had at one try.
+    fn read_small(&self, _: Vec<Address>) -> BoxFuture<'_, Vec<Option<Bytes>>> {
+        Box::pin(async { Vec::new() })
+    }
+
     /// Offers a batch whose signature has been checked, so that it need not be fetched.
     fn remember(&self, _: &Batch) {}
 }

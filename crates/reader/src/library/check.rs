@@ -4,6 +4,7 @@ use blindmesh_seal::MachineId;
 
 use super::clocks::NewLeaves;
 use super::manifest::unplaced_among;
+use super::texts::Texts;
 use super::times::survey;
 use super::{Leaf, Pointer, Root};
 use crate::excerpt::{NoShortcut, Source, Tried, take_first};
@@ -94,7 +95,7 @@ impl Check<'_> {
                 return Err(NoShortcut::FalseSheet("it does not say where a retracted object is"));
             }
             if root.knows_row_times() {
-                survey(source, &batches, &mut honest.reaches).await;
+                survey(source, &Texts::of(source, &batches).await, &batches, &mut honest.reaches).await;
             }
             honest.extend(batches);
         }

@@ -167,20 +167,12 @@ async fn filed_at(
 /// The objects of a library that a batch has, each with its position.
 pub(super) fn filed_in(
     source: &dyn Source,
-    OpenBatch { batch, keys, .. }: &OpenBatch,
+    open @ OpenBatch { batch, keys, .. }: &OpenBatch,
 ) -> Vec<(u64, Filing, Address)> {
     let filed = (0..).zip(batch.items().zip(keys)).filter_map(|(index, (item, key))| {
         let Label { filing, packed, .. } =
             open_label(source.roster().mesh(), batch.producer(), key, &item).ok()?;
-        let address = Address {
-            batch: batch.reference(),
-            index,
-            id: item.id,
-            size: item.size,
-            packed,
-            key: *key.as_bytes(),
-            lock: None,
-        };
+        let address = Address::of(open, index, &item, packed);
         Some((batch.first() + u64::from(index), filing?, address))
     });
     filed.collect()

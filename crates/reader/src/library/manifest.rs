@@ -6,9 +6,12 @@ use blindmesh_roster::Roster;
 use blindmesh_seal::{MachineId, Mark, ObjectId};
 use blindmesh_store::Run;
 use futures_util::future::{BoxFuture, try_join_all};
+use futures_util::stream::BoxStream;
+use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 
 use super::clocks::NewLeaves;
 use super::sheets::{Shelf, encode};
+use super::texts::Texts;
 use super::times::survey;
 use super::{Address, Leaf, Pointer, Root, Summary};
 use crate::excerpt::{Labelled, OpenBatch, Outline, Source, Tried, goes_on_from, take_first};
@@ -51,6 +54,8 @@ const QUIET_POSITIONS: u64 = 256;
 const LEAST_BATCHES: usize = 8;
 /// So many closed leaves wait for their receipts together.
 const LEAVES_AT_ONCE: usize = 8;
+/// The batches of so many leaves are opened, and their rows fetched, ahead of the one that is being filled.
+const STEPS_AT_ONCE: usize = 3;
 
 pub(crate) struct Manifest<'a> {
     pub source: &'a dyn Source,
@@ -107,18 +112,14 @@ impl Manifest<'_> {
             return Ok(shelf);
         }
         let run_start = shelf.run().map_or(run.start, |it| it.start);
-        let (mut leaf, mut full, mut closed) = (Leaf::default(), Vec::new(), Vec::new());
-        let mut added = Vec::new();
+        let (mut leaf, mut added, mut texts) = (Leaf::default(), Vec::new(), Texts::default());
         if let Some(open) = shelf.open.take() {
             leaf = open.leaf(self.source, self.producer).await?;
         }
-        while run.start < run.end && *left > 0 {
-            let from = run.start;
-            let batches =
-                take_first(self.source, self.producer, run, self.sizes.leaf_positions.min(*left)).await?;
-            *left = left.saturating_sub(run.start - from);
-            let batches = self.source.open(batches).await?;
+        let close_leaves = |(batches, its_texts): (Vec<OpenBatch>, Texts)| {
             root.found.extend(unplaced_among(self.source.roster(), &batches));
+            texts.push(its_texts);
+            let mut full = Vec::new();
             for batch in batches {
                 added.push(batch.clone());
                 leaf.extend([batch]);
@@ -127,42 +128,64 @@ impl Manifest<'_> {
                     leaf.bytes() >= self.sizes.leaf_bytes && leaf.batches().count() >= LEAST_BATCHES;
                 if positions >= self.sizes.leaf_positions || is_bulky {
                     new.add(&leaf);
-                    full.push(self.publish_leaf(
-                        std::mem::take(&mut leaf),
-                        std::mem::take(&mut added),
-                        run_start,
-                        0,
-                    ));
+                    let (leaf, added) = (std::mem::take(&mut leaf), std::mem::take(&mut added));
+                    full.push(Ok(self.publish_leaf(leaf, (added, texts.clone()), run_start, 0).boxed()));
                 }
             }
-            if full.len() >= LEAVES_AT_ONCE {
-                closed.extend(try_join_all(std::mem::take(&mut full)).await?);
-            }
-        }
+            stream::iter(full)
+        };
+        let full = self.steps(run, left).map_ok(close_leaves).try_flatten();
+        let closed = full.try_buffered(LEAVES_AT_ONCE).try_collect::<Vec<_>>().boxed().await?;
         new.add(&leaf);
-        let is_any_open = leaf.run().is_some();
-        full.extend(is_any_open.then(|| self.publish_leaf(leaf, added, run_start, QUIET_POSITIONS)));
-        closed.extend(try_join_all(full).await?);
-        let open = closed.pop_if(|_| is_any_open);
+        let open = match leaf.run() {
+            Some(_) => Some(self.publish_leaf(leaf, (added, texts), run_start, QUIET_POSITIONS).await?),
+            None => None,
+        };
         Ok(Shelf { closed: self.append(shelf.closed, closed).await?, open })
+    }
+
+    /// Takes batches off the start of a run, a leaf's worth at a time, for as many positions as are `left`.
+    fn steps<'a>(
+        &'a self,
+        run: &'a mut Run,
+        left: &'a mut u64,
+    ) -> BoxStream<'a, Tried<(Vec<OpenBatch>, Texts)>> {
+        let take = move |(run, left): (&'a mut Run, &'a mut u64)| async move {
+            let (from, most) = (run.start, self.sizes.leaf_positions.min(*left));
+            if run.start >= run.end || most == 0 {
+                return Tried::Ok(None);
+            }
+            let batches = take_first(self.source, self.producer, run, most).await?;
+            *left = left.saturating_sub(run.start - from);
+            Ok(Some((batches, (run, left))))
+        };
+        let open = move |batches| async move {
+            let batches = self.source.open(batches).await?;
+            let texts = Texts::of(self.source, &batches).await;
+            Ok((batches, texts))
+        };
+        stream::try_unfold((run, left), take).map_ok(open).try_buffered(STEPS_AT_ONCE).boxed()
     }
 
     /// It first repacks what each checkpoint vouches for that is followed by `quiet` positions. `added` are the leaf's new batches.
     async fn publish_leaf(
         &self,
         mut leaf: Leaf,
-        added: Vec<OpenBatch>,
+        (added, texts): (Vec<OpenBatch>, Texts),
         run_start: u64,
         quiet: u64,
     ) -> Tried<Pointer> {
         let run = leaf.run().expect("a leaf that is published has a batch");
-        survey(self.source, &added, &mut leaf.reaches).await;
+        survey(self.source, &texts, &added, &mut leaf.reaches).await;
         drop(added);
         let mut repacks = Vec::new();
         for (batch, part) in leaf.checkpoints() {
             if part.position + quiet < run.end
                 && !leaf.repacks.contains_key(&part.position)
-                && let Some((bytes, mark)) = self.press.repack(batch, part, run_start).await
+                && let Some((bytes, mark)) = match texts.repack(part) {
+                    None => self.press.repack(batch, part, run_start).await,
+                    at_hand => at_hand,
+                }
             {
                 let position = part.position;
                 repacks.push(async move {

@@ -6,6 +6,7 @@
 //!
 //! - `leaf`, `summary`, `sheets` and `repack` are what is stored, `lock` keeps it from a thief, and `directory` finds it.
 //! - `manifest` writes one producer's, and `rounds` those of all. `clocks` finds where its times are out of order, and `times` those of its rows.
+//! - `texts` fetches the small objects that those and the repacks are made from.
 //! - `check` compares a manifest with its batches, and `trust` remembers who has failed that.
 //! - `guests` hands a guest the manifests of its own stations.
 
@@ -20,6 +21,7 @@ mod repack;
 mod rounds;
 mod sheets;
 mod summary;
+mod texts;
 mod times;
 mod trust;
 

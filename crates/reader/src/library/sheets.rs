@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 
 use blindmesh_roster::Roster;
-use blindmesh_seal::{BatchId, BatchRef, MAX_POSITION, MachineId, ObjectId, RecordId};
+use blindmesh_seal::{BatchId, BatchRef, Item, MAX_POSITION, MachineId, ObjectId, RecordId};
 use blindmesh_store::Run;
 use minicbor::{Decode, Encode};
 
 use super::{Leaf, Summary};
-use crate::excerpt::{NoShortcut, Source, Tried, goes_on_from, joined};
+use crate::excerpt::{NoShortcut, OpenBatch, Source, Tried, goes_on_from, joined};
 use crate::tasks::blocking;
 
 /// The first byte of each. A reader does without a library of another version.
@@ -28,6 +28,14 @@ pub(crate) struct Address {
     #[cbor(n(5), with = "minicbor::bytes")] pub key: [u8; 32],
     /// The key of its [second lock](super::lock). Earlier releases gave it none.
     #[n(6)] pub lock: Option<minicbor::bytes::ByteArray<32>>,
+}
+
+impl Address {
+    /// That of the item at an index of a batch.
+    pub fn of(open: &OpenBatch, index: u32, &Item { id, size, .. }: &Item, packed: Option<u64>) -> Self {
+        let key = *open.keys[index as usize].as_bytes();
+        Self { batch: open.batch.reference(), index, id, size, packed, key, lock: None }
+    }
 }
 
 /// Stands for a stretch of one producer's log.

@@ -8,6 +8,7 @@ use blindmesh_seal::ObjectId;
 use futures_util::{FutureExt, StreamExt, stream};
 use minicbor::{Decode, Encode};
 
+use super::texts::Texts;
 use crate::excerpt::{Labelled, OpenBatch, Source};
 
 const CHUNK_BYTES: u64 = 256 << 10;
@@ -49,7 +50,12 @@ pub(crate) fn meet(one: Times, other: Times) -> bool {
 }
 
 /// Adds to a leaf's reaches those of its next batches.
-pub(super) async fn survey(source: &dyn Source, batches: &[OpenBatch], reaches: &mut Vec<Reach>) {
+pub(super) async fn survey(
+    source: &dyn Source,
+    texts: &Texts,
+    batches: &[OpenBatch],
+    reaches: &mut Vec<Reach>,
+) {
     let (mut strands, mut last) = (Vec::<Strand>::new(), HashMap::<_, usize>::new());
     for (open, object) in batches.iter().flat_map(|open| open.objects().map(move |it| (open, it))) {
         let (file, bytes) = place_of(open, object);
@@ -71,7 +77,7 @@ pub(super) async fn survey(source: &dyn Source, batches: &[OpenBatch], reaches: 
             }
         }
     }
-    let found = stream::iter(Vec::from_iter(strands.iter().map(|it| it.survey(source).boxed())));
+    let found = stream::iter(Vec::from_iter(strands.iter().map(|it| it.survey(source, texts).boxed())));
     for (strand, found) in strands.iter().zip(found.buffered(FILES_AT_ONCE).collect::<Vec<_>>().await) {
         let (lines, times) = found.unwrap_or((0, ALWAYS));
         let mut reach = Reach { file: strand.file, bytes: strand.bytes.clone(), lines, times };
@@ -112,12 +118,17 @@ pub(super) fn cover(said: &[Reach], found: &[Reach]) -> bool {
 }
 
 impl Strand<'_> {
-    async fn survey(&self, source: &dyn Source) -> Option<(u64, Times)> {
+    async fn survey(&self, source: &dyn Source, texts: &Texts) -> Option<(u64, Times)> {
         let first = self.objects.first()?.1.label;
         if is_no_text(&first.name) {
             return Some((0, NEVER));
         } else if self.bytes.start > 0 && first.part?.marks?.begins_in_mid_row() {
             return None;
+        }
+        let mut surveyor = Surveyor::at(self.bytes.start);
+        if let Some(all) = self.objects.iter().map(|it| texts.get(it.1.position)).collect::<Option<Vec<_>>>()
+        {
+            return all.into_iter().all(|it| surveyor.feed(it)).then(|| surveyor.finish())?;
         }
         let chunks = Vec::from_iter(self.objects.iter().flat_map(|&(open, object)| {
             let starts = (0..object.size.div_ceil(CHUNK_BYTES)).map(|it| it * CHUNK_BYTES);
@@ -125,8 +136,7 @@ impl Strand<'_> {
         }));
         let at_once = AHEAD_BYTES * chunks.len() as u64 / (self.bytes.end - self.bytes.start);
         let at_once = blindmesh_seal::saturating_usize(at_once.clamp(1, CHUNKS_AT_ONCE));
-        let (mut chunks, mut surveyor) =
-            (stream::iter(chunks).buffered(at_once), Surveyor::at(self.bytes.start));
+        let mut chunks = stream::iter(chunks).buffered(at_once);
         while let Some(chunk) = chunks.next().await {
             surveyor.feed(&chunk?).then_some(())?;
         }

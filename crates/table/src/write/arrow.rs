@@ -117,25 +117,20 @@ pub fn batch_of<'a>(schema: &SchemaRef, readings: impl Iterator<Item = Reading<'
 }
 
 fn schema_of(columns: &Columns, query: &Query) -> Result<SchemaRef> {
-        ensure!(
-            columns.zones != [true; 2],
-            "some of these times have a zone and some have none, and one column cannot hold both: give theirs with --zone"
-        );
-        let zone = query
-            .zone
-            .as_ref()
-            .map(|it| it.name.as_str())
-            .or(columns.zones[1].then_some("UTC"))
-            .map(Arc::from);
-        let own_types =
-            [DataType::Utf8, DataType::Timestamp(TimeUnit::Microsecond, zone), DataType::Utf8];
-        let own = OWN_COLUMNS.into_iter().zip(own_types).map(|(name, kind)| Field::new(name, kind, true));
-        let loggers = columns.all.iter().zip(columns.titles()).map(|(column, title)| {
-            let unit = Some(("unit".to_owned(), column.unit.clone())).filter(|it| !it.1.is_empty());
-            let kind = if column.has_text { DataType::Utf8 } else { DataType::Float64 };
-            Field::new(title, kind, true).with_metadata(std::collections::HashMap::from_iter(unit))
-        });
-        Ok(Arc::new(Schema::new(Vec::from_iter(own.chain(loggers)))))
+    ensure!(
+        columns.zones != [true; 2],
+        "some of these times have a zone and some have none, and one column cannot hold both: give theirs with --zone"
+    );
+    let zone =
+        query.zone.as_ref().map(|it| it.name.as_str()).or(columns.zones[1].then_some("UTC")).map(Arc::from);
+    let own_types = [DataType::Utf8, DataType::Timestamp(TimeUnit::Microsecond, zone), DataType::Utf8];
+    let own = OWN_COLUMNS.into_iter().zip(own_types).map(|(name, kind)| Field::new(name, kind, true));
+    let loggers = columns.all.iter().zip(columns.titles()).map(|(column, title)| {
+        let unit = Some(("unit".to_owned(), column.unit.clone())).filter(|it| !it.1.is_empty());
+        let kind = if column.has_text { DataType::Utf8 } else { DataType::Float64 };
+        Field::new(title, kind, true).with_metadata(std::collections::HashMap::from_iter(unit))
+    });
+    Ok(Arc::new(Schema::new(Vec::from_iter(own.chain(loggers)))))
 }
 
 impl Batch {
