@@ -1,8 +1,8 @@
 //! The spellings of a time.
 
+use jiff::Timestamp;
 use jiff::civil::{Date, DateTime};
 use jiff::tz::Offset;
-use jiff::{SignedDuration, Timestamp};
 
 const DAY_NANOS: i64 = 86_400 * SECOND_NANOS;
 const SECOND_NANOS: i64 = 1_000_000_000;
@@ -95,14 +95,17 @@ impl DateOrder {
 impl Stamp {
     /// Microseconds since 1970 on the logger's own clock.
     pub fn civil_micros(&self) -> i64 {
-        let since = self.civil.duration_since(DateTime::constant(1970, 1, 1, 0, 0, 0, 0));
-        since.as_secs() * 1_000_000 + i64::from(since.subsec_micros())
+        Offset::UTC.to_timestamp(self.civil).map_or(i64::MAX, Timestamp::as_microsecond)
     }
 
     pub(crate) fn new(date: Date, of_day: Option<OfDay>) -> Option<Self> {
         let civil = match of_day.map_or(0, |it| it.nanos) {
             DAY_NANOS => date.tomorrow().ok()?.at(0, 0, 0, 0),
-            nanos => date.to_datetime(jiff::civil::Time::MIN.wrapping_add(SignedDuration::from_nanos(nanos))),
+            nanos => {
+                let (seconds, nanos) = ((nanos / SECOND_NANOS) as i32, (nanos % SECOND_NANOS) as i32);
+                let [hour, minute, second] = [seconds / 3600, seconds / 60 % 60, seconds % 60];
+                date.to_datetime(jiff::civil::Time::new(hour as i8, minute as i8, second as i8, nanos).ok()?)
+            }
         };
         Some(Self { civil, offset: of_day.and_then(|it| it.offset), is_a_day: of_day.is_none() })
     }
@@ -320,7 +323,9 @@ impl<'a> Scanner<'a> {
         let minute = self.number(2, 2)?;
         let (second, nanos) =
             if self.eat(":") { (self.number(2, 2)?, self.fraction_nanos()) } else { (0, 0) };
-        if let Some(is_late) = self.attempt(Self::half_of_the_day) {
+        if self.0.is_empty() {
+            return OfDay::new(hour.into(), minute.into(), second.into(), nanos);
+        } else if let Some(is_late) = self.attempt(Self::half_of_the_day) {
             hour = Some(hour).filter(|&it| it <= 12)? % 12 + if is_late { 12 } else { 0 };
         }
         let of_day = OfDay::new(hour.into(), minute.into(), second.into(), nanos)?;
@@ -371,12 +376,16 @@ impl<'a> Scanner<'a> {
     }
 
     fn fraction_nanos(&mut self) -> i64 {
-        let digits = if self.eat(".") || self.eat(",") { self.digits() } else { &[] };
+        if !self.eat(".") && !self.eat(",") {
+            return 0;
+        }
+        let digits = self.digits();
         let kept = &digits[..digits.len().min(9)];
         sum(kept) * 10i64.pow(9 - kept.len() as u32)
     }
 
     /// The place in a list of the next word, which may be cut to three letters.
+    #[inline(always)]
     fn named(&mut self, names: &[&str]) -> Option<usize> {
         let word = Some(self.run(|it| it.is_ascii_alphabetic())).filter(|it| it.len() >= 3)?;
         names
@@ -384,6 +393,7 @@ impl<'a> Scanner<'a> {
             .position(|it| it.as_bytes().get(..word.len()).is_some_and(|it| it.eq_ignore_ascii_case(word)))
     }
 
+    #[inline(always)]
     fn number(&mut self, least_digits: usize, most_digits: usize) -> Option<i16> {
         Some(self.digits())
             .filter(|it| (least_digits..=most_digits).contains(&it.len()))
@@ -404,6 +414,7 @@ impl<'a> Scanner<'a> {
         self.0.strip_prefix(text.as_bytes()).map(|rest| self.0 = rest).is_some()
     }
 
+    #[inline(always)]
     fn attempt<T>(&mut self, read: impl FnOnce(&mut Self) -> Option<T>) -> Option<T> {
         let mut ahead = *self;
         read(&mut ahead).inspect(|_| *self = ahead)

@@ -77,10 +77,10 @@ impl<'a> Once<'a> {
             self.end_group(emit)?;
         }
         let Some(time) = record.time() else { return self.take_undated(record, emit) };
-        let station = self.table.files[record.file()].station();
         ensure!(
             self.group.len() < MAX_GROUP_BYTES,
-            "{station} has over 64 MiB of rows at {}, which are too many to compare",
+            "{} has over 64 MiB of rows at {}, which are too many to compare",
+            self.table.files[record.file()].station(),
             time.words()
         );
         self.group.extend_from_slice(record.0);

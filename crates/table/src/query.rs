@@ -219,20 +219,30 @@ impl Moment {
     /// As in `2027-01-04 13:00:00.5-04:00`, with this between the date and the time.
     pub fn spell(self, joint: u8, out: &mut Vec<u8>) {
         let civil = self.civil();
+        let digits = |number: i32| [b'0' + (number / 10 % 10) as u8, b'0' + (number % 10) as u8];
+        let (century, year) = (civil.year() / 100, civil.year() % 100);
+        let parts = [
+            century as i8,
+            year as i8,
+            civil.month(),
+            civil.day(),
+            civil.hour(),
+            civil.minute(),
+            civil.second(),
+        ];
+        let mut text = *b"0000-00-00 00:00:00";
+        text[10] = joint;
+        for (at, part) in [0, 2, 5, 8, 11, 14, 17].into_iter().zip(parts) {
+            text[at..at + 2].copy_from_slice(&digits(part.into()));
+        }
+        if self.is_a_day {
+            return out.extend_from_slice(&text[..10]);
+        }
+        out.extend_from_slice(&text);
         let mut two = |before: &[u8], number: i32| {
             out.extend(before);
-            out.extend([b'0' + (number / 10 % 10) as u8, b'0' + (number % 10) as u8]);
+            out.extend(digits(number));
         };
-        two(b"", (civil.year() / 100).into());
-        two(b"", (civil.year() % 100).into());
-        two(b"-", civil.month().into());
-        two(b"-", civil.day().into());
-        if self.is_a_day {
-            return;
-        }
-        two(&[joint], civil.hour().into());
-        two(b":", civil.minute().into());
-        two(b":", civil.second().into());
         let micros = civil.subsec_nanosecond() / 1000;
         if micros > 0 {
             two(b".", micros / 10_000);

@@ -51,9 +51,12 @@ enum Records {
     Spilled { place: Range<u64>, nonce: u64 },
 }
 
-/// The blocks that a merge is in the middle of, each with its next record's key and offset.
+/// The blocks that a merge is in the middle of.
 #[derive(Default)]
-struct Merge<'a>(BinaryHeap<Reverse<(Key, usize, Cow<'a, [u8]>)>>);
+struct Merge<'a>(BinaryHeap<Reverse<Cursor<'a>>>);
+
+/// A block's records, after the key and the offset of the next.
+type Cursor<'a> = (Key, usize, Cow<'a, [u8]>);
 
 impl Sorter {
     pub fn new(folder: &Path, run_bytes: usize) -> Self {

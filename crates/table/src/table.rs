@@ -30,8 +30,15 @@ pub struct Table<'a> {
     pub sorter: Sorter,
 }
 
-/// Where the columns of each source are in the table, by its file and its place there.
-pub struct Places(Vec<Vec<Vec<Option<usize>>>>);
+/// What is the same for each row of a source, by its file and its place there.
+pub struct Places(Vec<FilePlaces>);
+
+struct FilePlaces {
+    /// The lengths of its station's name and of its own.
+    names: (usize, usize),
+    /// Where each source's columns are in the table.
+    sources: Vec<Vec<Option<usize>>>,
+}
 
 /// The orders that each file's dates allow, a bit for each: the only one that its own do, or else those that all files of its
 /// station and columns do.
@@ -78,7 +85,10 @@ impl Table<'_> {
         is_used: impl Fn(usize, usize) -> bool,
         notes: &mut Notes,
     ) -> Result<Places> {
-        let mut places = Vec::from_iter(self.scans.iter().map(|it| vec![Vec::new(); it.sources.len()]));
+        let mut places = Vec::from_iter(self.files.iter().zip(&self.scans).map(|(file, it)| FilePlaces {
+            names: (file.station().len(), file.own_name().len()),
+            sources: vec![Vec::new(); it.sources.len()],
+        }));
         let all = self
             .scans
             .iter()
@@ -88,7 +98,7 @@ impl Table<'_> {
             all.filter(|&(file, at, it)| it.rows > 0 && self.is_live(file, it) && is_used(file, at)),
         );
         let maps = columns.widen(&Vec::from_iter(used.iter().map(|it| it.2)), &self.query.columns)?;
-        used.iter().zip(maps).for_each(|(&(file, at, _), map)| places[file][at] = map);
+        used.iter().zip(maps).for_each(|(&(file, at, _), map)| places[file].sources[at] = map);
         for file in BTreeSet::from_iter(used.iter().filter(|it| !it.2.layout.has_header()).map(|it| it.0)) {
             notes.warn(
                 "headerless",
@@ -190,14 +200,14 @@ impl Table<'_> {
     }
 
     pub fn reading<'a>(&'a self, record: Record<'a>, places: &'a Places) -> Reading<'a> {
-        let file = &self.files[record.file()];
-        let places = &places.0[record.file()][record.source()];
+        let (name, FilePlaces { names, sources }) =
+            (&self.files[record.file()].name, &places.0[record.file()]);
         Reading {
-            station: file.station(),
+            station: &name[..names.0],
             time: record.time(),
-            file: file.own_name(),
+            file: &name[name.len() - names.1..],
             values: record.values(),
-            places,
+            places: &sources[record.source()],
         }
     }
 }

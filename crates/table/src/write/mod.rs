@@ -227,9 +227,30 @@ impl<'a> Output<'a> {
 
 /// The shortest spelling that reads back as the same number.
 fn spell_number(number: f64, out: &mut Vec<u8>) {
-    if number.fract() == 0.0 && number.abs() < 1e15 {
-        out.extend_from_slice(itoa::Buffer::new().format(number as i64).as_bytes());
+    let (whole, size) = (number as i64, number.abs());
+    // No two decimals of so few digits are the same float, so one that reads back is the shortest.
+    let scaled = (size * 1e4 + 0.5) as i64;
+    if whole as f64 == number && size < 1e15 {
+        out.extend_from_slice(itoa::Buffer::new().format(whole).as_bytes());
+    } else if size < 1e9 && scaled as f64 / 1e4 == size {
+        out.extend((number < 0.0).then_some(b'-'));
+        out.extend_from_slice(itoa::Buffer::new().format(scaled / 10_000).as_bytes());
+        let digit = |unit: i64| b'0' + (scaled / unit % 10) as u8;
+        out.extend_from_slice(&[b'.', digit(1000), digit(100), digit(10), digit(1)]);
+        while out.pop_if(|it| *it == b'0').is_some() {}
     } else {
         out.extend_from_slice(ryu::Buffer::new().format(number).as_bytes());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    proptest::proptest! {
+        #[test]
+        fn a_short_decimal_is_spelled_as_any_other_float_is(digits: i64, dropped in 10..64, places in 1..8) {
+            let (number, mut spelled) = ((digits >> dropped) as f64 / 10f64.powi(places), Vec::new());
+            super::spell_number(number, &mut spelled);
+            assert_eq!(str::from_utf8(&spelled).unwrap(), ryu::Buffer::new().format(number).trim_end_matches(".0"));
+        }
     }
 }
