@@ -22,7 +22,7 @@ TEST_VARIABLES = ("CARGO_PKG_", "CARGO_MANIFEST_", "CARGO_BIN_", "CARGO_CRATE_",
 
 def read_source():
     """The bytes of each file that a build needs, by its path in the repository."""
-    paths = [ROOT / "Cargo.toml", ROOT / "Cargo.lock"]
+    paths = [ROOT / "Cargo.toml", ROOT / "Cargo.lock", ROOT / ".cargo/config.toml"]
     for members in tomllib.loads((ROOT / "Cargo.toml").read_text())["workspace"]["members"]:
         paths += [path for crate in ROOT.glob(members) for path in crate.rglob("*") if path.is_file()]
     return {str(path.relative_to(ROOT)): path.read_bytes() for path in paths}
