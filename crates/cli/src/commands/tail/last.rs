@@ -4,8 +4,9 @@ use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::ops::Range;
 
 use anyhow::{Result, anyhow};
-use blindmesh_node::{Browse, Doubt, Doubts, File, Flaw, ObjectId, ReadError, Reader, Skimmer, Want, Warn};
-use futures_util::future::join_all;
+use blindmesh_node::{
+    Browse, Doubt, Doubts, File, Flaw, ObjectId, ReadError, Reader, Skimmer, Step, Want, Warn,
+};
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 
 use super::rows::{Cutter, Line, NotRows};
@@ -56,6 +57,8 @@ struct Stretches<'a> {
     file: &'a File,
     from: u64,
     cutter: Cutter,
+    /// The next stretch, if it has been read.
+    at_hand: Option<Vec<u8>>,
 }
 
 struct Sender<'a> {
@@ -182,18 +185,28 @@ impl Sender<'_> {
         let at_once = blindmesh_seal::saturating_usize(BYTES_AT_ONCE / last_bytes).clamp(1, PAGE_FILES);
         while !names.is_empty() {
             let files = reader.open_some(names.iter().take(at_once).cloned().collect(), known).await;
-            let read = async |opened: Result<blindmesh_node::Answer<File>, ReadError>| {
+            let from = |file: &File| file.stat().size.saturating_sub(last_bytes);
+            let tell = |answer: blindmesh_node::Answer<File>| {
                 let mut doubts = Doubts::default();
-                let file = opened?.tell(&mut doubts);
+                let file = answer.tell(&mut doubts);
                 // What lies further back was not asked for, and may not have been fetched.
-                let from = file.stat().size.saturating_sub(last_bytes);
                 let doubts =
-                    doubts.only(|it| !matches!(it, Doubt::Flaw(_, Flaw::Gap(gap)) if gap.end <= from));
-                Ok::<_, ReadError>((id_of(&file), ending_of(&file, lines, from).await?, doubts))
+                    doubts.only(|it| !matches!(it, Doubt::Flaw(_, Flaw::Gap(gap)) if gap.end <= from(&file)));
+                (file, doubts)
             };
-            let endings = join_all(Vec::from_iter(files.into_iter().map(read))).await;
-            for (name, ending) in Vec::from_iter(names.drain(..endings.len())).into_iter().zip(endings) {
-                match ending {
+            let files = Vec::from_iter(files.into_iter().map(|it| it.map(tell)));
+            let wanted = files
+                .iter()
+                .flatten()
+                .map(|(it, _)| (it.clone(), vec![Stretches::of_end(it, from(it)).range()]));
+            let mut firsts = read_together(reader, wanted.collect()).await.into_iter();
+            for (name, opened) in Vec::from_iter(names.drain(..files.len())).into_iter().zip(files) {
+                let ending = async {
+                    let (file, doubts) = opened?;
+                    let first = firsts.next().expect("each file that opened was read")?;
+                    Ok((id_of(&file), ending_of(&file, lines, from(&file), first).await?, doubts))
+                };
+                match ending.await {
                     Ok((_, Ending::TooShort, _)) => too_short.push(name),
                     Ok((file, ending, doubts)) => {
                         told.extend(doubts);
@@ -262,14 +275,28 @@ fn id_of(file: &File) -> ObjectId {
     file.stat().file.unwrap_or(file.stat().id)
 }
 
-/// A file's last rows, from no further back than `asked_from`. Those before a gap are not among its last.
-async fn ending_of(file: &File, lines: u64, asked_from: u64) -> Result<Ending, ReadError> {
-    let (first, size) = (file.gaps().last().map_or(0, |gap| gap.end), file.stat().size);
-    let from = asked_from.max(first);
-    // A gap that ends just where the read began may only be what was not fetched.
-    let is_from_a_start = from == 0 || asked_from < from;
-    let (mut rest, most) =
-        (Stretches::new(file, from, !is_from_a_start), blindmesh_seal::saturating_usize(lines));
+/// Thousands of reads of their own would go in turns, a few in each round trip.
+async fn read_together(
+    reader: &Reader,
+    wanted: Vec<(File, Vec<Range<u64>>)>,
+) -> Vec<Result<Vec<u8>, ReadError>> {
+    let (mut steps, mut all) = (reader.read_side_by_side(wanted), Vec::new());
+    while let Some(step) = steps.next().await {
+        match (step, all.last_mut()) {
+            (Step::Begin(()), _) => all.push(Ok(Vec::new())),
+            (Step::More(Ok(bytes)), Some(Ok(so_far))) => so_far.extend_from_slice(&bytes),
+            (Step::More(Err(error)), Some(outcome)) => *outcome = Err(error),
+            (Step::More(_), _) => unreachable!("bytes come only between a file's beginning and its failure"),
+        }
+    }
+    all
+}
+
+/// A file's last rows, from no further back than `asked_from`. `first` are the bytes of the first stretch of that.
+async fn ending_of(file: &File, lines: u64, asked_from: u64, first: Vec<u8>) -> Result<Ending, ReadError> {
+    let mut rest = Stretches { at_hand: Some(first), ..Stretches::of_end(file, asked_from) };
+    let (from, size, most) = (rest.from, file.stat().size, blindmesh_seal::saturating_usize(lines));
+    let is_from_a_start = is_a_start(from, asked_from);
     let (mut starts, mut last) = (VecDeque::new(), Vec::new());
     while let Some(cut) = rest.next().await? {
         last = match cut {
@@ -292,20 +319,38 @@ async fn ending_of(file: &File, lines: u64, asked_from: u64) -> Result<Ending, R
     Ok(Ending::Rows(LastRows { file: Box::new(file.clone()), start, lines, gap }))
 }
 
+/// A gap that ends just where the read began may only be what was not fetched.
+fn is_a_start(from: u64, asked_from: u64) -> bool {
+    from == 0 || asked_from < from
+}
+
 impl<'a> Stretches<'a> {
     fn new(file: &'a File, from: u64, is_in_mid_row: bool) -> Self {
-        Self { file, from, cutter: Cutter::at(from, is_in_mid_row) }
+        Self { file, from, cutter: Cutter::at(from, is_in_mid_row), at_hand: None }
+    }
+
+    /// From no further back than `asked_from`. The rows before a gap are not among a file's last.
+    fn of_end(file: &'a File, asked_from: u64) -> Self {
+        let from = asked_from.max(file.gaps().last().map_or(0, |gap| gap.end));
+        Self::new(file, from, !is_a_start(from, asked_from))
+    }
+
+    /// That of the next stretch.
+    fn range(&self) -> Range<u64> {
+        self.from..self.file.stat().size.min(self.from + BYTES_AT_ONCE)
     }
 
     /// The next stretch's lines. If it is not text, how many of its bytes are not zeros.
     async fn next(&mut self) -> Result<Option<Result<Vec<Line>, u64>>, ReadError> {
-        let size = self.file.stat().size;
-        let stretch = self.from..size.min(self.from + BYTES_AT_ONCE);
+        let (size, stretch) = (self.file.stat().size, self.range());
         if stretch.is_empty() {
             return Ok(None);
         }
         self.from = stretch.end;
-        let bytes = self.file.read(stretch)?.into_stream().try_collect::<Vec<_>>().await?.concat();
+        let bytes = match self.at_hand.take() {
+            Some(bytes) => bytes,
+            None => self.file.read(stretch)?.into_stream().try_collect::<Vec<_>>().await?.concat(),
+        };
         Ok(Some(match self.cutter.cut(&bytes) {
             Ok(mut lines) => {
                 lines.extend(self.cutter.unended().filter(|_| self.from == size));
