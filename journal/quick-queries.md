@@ -47,3 +47,41 @@ Both ran in turn on one core, before and beside the command's eight threads.
 
 These spread the work and hardly lessen it: the node took 1.6 s and then 1.0 s of processor, and 1.4 s and 1.15 s before. The busy host could not show
 what each gains by itself. To keep parsed rows would be quicker still, but a laptop keeps no readings unless it is told to.
+
+## Less work for each row and each name
+
+These figures are of release builds without link-time optimisation, on a host with a load of 80 to 200 for 32 cores. The table is that of `many_rows.py --days 60`, with 5.2 million rows.
+
+**The floor.** Unpacking takes the node 0.5 µs a row, since each row is eight numbers from an adaptive coder, and that is spread over 16 threads. The command took 1.3 to 1.7 µs. The merge and the spelling were
+half of that, on one thread. So no number of cores could give a hundred million rows in under a minute.
+
+| Change | By itself |
+|---|---|
+| Each block that is sorted on disk notes its first key. In that order they are unpacked ahead of the merge, on several threads, and lots of merged rows are spelled on several more. Each value is parsed once, and not again for the row's identity. | 5.1 s became 3.5 s. The command's processor fell from 6.6 s to 4.6, partly since that build inlined more. |
+| A decimal of up to four places is spelled without `ryu`. A time that ends with its seconds is not searched for a zone. | 2.0 s, on a host that was less busy. The processor time did not move beyond its noise. |
+| SQLite is built without its two locks for the whole process, and a name's lone object is looked up once. | Within the noise, for `queries.py`, while the laptop had one heap. |
+
+We also weighed cutting the table into ranges of time, each merged by its own thread. If many files overlap in time, each range would unpack a block of every run, and hold them all. One merge costs about 30 ns a row, so it was left on one thread.
+
+**A wrong guess** was that SQLite's locks were why twelve stations took hardly less time to list side by side than in turn. With those gone, the threads still queued, now for the one heap that all of a node's threads share.
+
+## A librarian's first round
+
+**The problem.** It cost 148 µs of processor for each row, in batches of 15, or 13 minutes for a station's ten years. We guessed at signatures, and at the leaf being thinned after each batch. Together those were under a tenth.
+
+- Each row was opened from its seed and fetched twice: for its time, and for its repack. The repack also fetched and opened its batches again.
+- Up to 2,048 of those reads waited in one task. Tokio makes a task yield after 128 answers, and each waiting read was then polled again, only to be put back. That was about a third of the time.
+
+`library/texts.rs` now fetches a step's small objects once, with the keys that their batches have already given, in tasks that do not yield. Fetching, surveying and publishing also overlap.
+These were one change, and were not timed apart.
+
+| One station, a row a minute, 15 to a batch | Processor | Clock | Memory |
+|---|--:|--:|--:|
+| 120 days, before | 25.6 s, 23.3 s | 51 s, 34 s | 266 MiB |
+| 120 days | 5.7 s | 14 s | 114 MiB |
+| Ten years | 185 s | 388 s | |
+
+What is left has a flat profile. With a batch for each row, checking each signature would add about five minutes. The hashes between batches would do for all that no leaf keeps, but one
+archive could then stop a round with a bad signature on a batch that is kept, so that needs a second try at another archive. It was not built.
+
+A new laptop then got one week of the ten years in 1.9, 1.8 and 2.2 s, for 0.30 MB, which is half of the week's text. It used 0.25 s of processor, so the rest is round trips.

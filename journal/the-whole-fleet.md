@@ -19,6 +19,9 @@ The first four together gave 52 s and 65 MB, on a host with a load of 150. They 
 We had not foreseen that files were opened one catalog at a time, so that small groups cost a round trip each. Sixteen catalogs are now asked together.
 With that and the fifth it took 38 s, on a less busy host. We had guessed that the second roll call cost over 10 MB, but the bytes hardly moved.
 
+Each file's last bytes then had a read of their own. Beyond 128 reads, a laptop lets 32 work at a time, so 2,000 stations spent 3.3 s in 60 round trips with the link nearly idle.
+They now share a dozen pipelines, and that step takes 0.4 s.
+
 **What is left.** A repeat fetches 2.56 kB for each station, which is the size of a capsule. Nearly half of that is its recovery seal, which no laptop can open. Leaving that out would save 12 MB each time, and needs a change of the protocol.
 Each station also costs 2 to 3 ms of processor, with a flat profile, of which a quarter goes into filling catalogs.
 
@@ -35,4 +38,4 @@ We first called the roll for all of them. That took 5.5 to 8.3 s and 8 to 16 MB,
 An admin's laptop appoints itself when it has run for five minutes, is in touch, sees no librarian, and knows of 10,000 objects for each gateway. That is the record which `librarian appoint` signs, so readers need no new rule.
 A laptop that has been dismissed stays so. Two may appoint themselves at the same moment, and then check each other. Having readers believe any admin's manifests was the other way. But then each would have to look in every admin's log, and nobody could opt out.
 
-**A first round over ten years is slow.** For one station with a row a minute, in batches of 15, it had not ended after 12 minutes of processor time, in 320 MiB. So one week of those ten years is still untimed.
+A first round over ten years took over 12 minutes of processor time. [Quick queries](quick-queries.md#a-librarians-first-round) says why, and what it takes now.
