@@ -53,7 +53,7 @@ what each gains by itself. To keep parsed rows would be quicker still, but a lap
 These figures are of release builds without link-time optimisation, on a host with a load of 80 to 200 for 32 cores. The table is that of `many_rows.py --days 60`, with 5.2 million rows.
 
 **The floor.** Unpacking takes the node 0.5 µs a row, since each row is eight numbers from an adaptive coder, and that is spread over 16 threads. The command took 1.3 to 1.7 µs. The merge and the spelling were
-half of that, on one thread. So no number of cores could give a hundred million rows in under a minute.
+about a third of that by the profile, and had one thread, however many cores there were.
 
 | Change | By itself |
 |---|---|
@@ -61,7 +61,7 @@ half of that, on one thread. So no number of cores could give a hundred million 
 | A decimal of up to four places is spelled without `ryu`. A time that ends with its seconds is not searched for a zone. | 2.0 s, on a host that was less busy. The processor time did not move beyond its noise. |
 | SQLite is built without its two locks for the whole process, and a name's lone object is looked up once. | Within the noise, for `queries.py`, while the laptop had one heap. |
 
-We also weighed cutting the table into ranges of time, each merged by its own thread. If many files overlap in time, each range would unpack a block of every run, and hold them all. One merge costs about 30 ns a row, so it was left on one thread.
+We also weighed cutting the table into ranges of time, each merged by its own thread. If many files overlap in time, each range would unpack a block of every run, and hold them all. The merge alone is about a twentieth of the command's profile, so it was left on one thread.
 
 **A wrong guess** was that SQLite's locks were why twelve stations took hardly less time to list side by side than in turn. With those gone, the threads still queued, now for the one heap that all of a node's threads share.
 
