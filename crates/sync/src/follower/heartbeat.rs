@@ -190,7 +190,11 @@ impl Heartbeats {
             !was_hurried && pings.answered.is_some_and(|last| last.period > asked.period * 3 / 4);
         let early =
             cx.random_time(if is_in_turn { asked.period / 4 } else { asked.period - HEARTBEAT * 3 / 4 });
-        pings.next_ping = cx.now + asked.period - early;
+        // An archive that has just come back fetches what it missed, and only heartbeats tell of those copies.
+        let age = cx.conns.get(conn).filter(|_| cx.role == Role::Archive).map(|it| cx.now - it.opened_at);
+        let most = age.map_or(Duration::MAX, |age| age.max(HEARTBEAT));
+        pings.is_hurried = most < asked.period - early;
+        pings.next_ping = cx.now + (asked.period - early).min(most);
         cx.send(conn, &if is_afresh { Message::Ping(number) } else { Message::Beat { number, is_alone } });
     }
 

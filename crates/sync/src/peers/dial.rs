@@ -11,7 +11,7 @@ use blindmesh_wait::Backoff;
 use super::crowd::{JUNIOR_ARCHIVES, JUNIORS_THAT_ARE_OUT, is_senior};
 use super::{Conn, role_of};
 use crate::cx::Cx;
-use crate::limits::{DIAL_STAGGER, DIAL_TIMEOUT, REDIAL, REDIAL_OUT};
+use crate::limits::{DIAL_STAGGER, DIAL_TIMEOUT, HOUSEKEEPING, REDIAL, REDIAL_OUT};
 use crate::{Action, DialId, Now};
 
 const REDIALS: Backoff = Backoff::new(Duration::from_millis(50), REDIAL);
@@ -19,6 +19,8 @@ const REDIALS: Backoff = Backoff::new(Duration::from_millis(50), REDIAL);
 const FRESH_DIAL: Duration = Duration::from_millis(500);
 /// When a dial takes a step, those that began with it are left alone for this many times as long as it has taken.
 const PATIENCE: u32 = 3;
+/// Among so many archives, the dials are looked at in every tick.
+const FEW: usize = 40;
 /// How many of an archive's latest addresses are tried. A thief can sign thousands for its own.
 const ADDRESSES_PER_ARCHIVE: usize = 4;
 
@@ -29,6 +31,8 @@ pub(crate) struct Dialler {
     /// Every other machine that was ever an archive with an address, whatever the roster now says of it.
     /// The roster's choice of address is last. It may be an old one, if a thief has admitted that again.
     dialable: BTreeMap<MachineId, Vec<String>>,
+    /// An archive of a large mesh looks at no dial before this.
+    next_look: Now,
 }
 
 /// A dial in progress.
@@ -157,12 +161,14 @@ impl Dialler {
 
     pub fn redial_now(&mut self, cx: &mut Cx) {
         self.schedule.clear();
+        self.next_look = cx.now;
         cx.wake_by(cx.now);
     }
 
     /// Also for a start. An archive that was out, or that we were out for, need no longer wait its seldom turn.
     pub fn on_roster_changed(&mut self, cx: &Cx) {
         self.dialable.clear();
+        self.next_look = cx.now;
         for address in cx.roster.addresses().iter().filter(|address| address.archive != cx.me()) {
             self.dialable.entry(address.archive).or_default().push(address.host_and_port.clone());
         }
@@ -180,6 +186,13 @@ impl Dialler {
     /// Archives that are out are dialled too, so that no split of the mesh is permanent.
     pub fn tick(&mut self, cx: &mut Cx) {
         let now = cx.now;
+        if now < self.next_look {
+            return;
+        }
+        // A look takes time for each archive, and nearly every message brings a tick. Housekeeping brings one in any case.
+        if cx.role == Role::Archive && self.dialable.len() > FEW {
+            self.next_look = now + HOUSEKEEPING / 2;
+        }
         self.cancel(cx, |_, began| now > began + DIAL_TIMEOUT);
         let mut slow = Vec::new();
         for dial in self.dials.values_mut().filter(|dial| !dial.untried.is_empty()) {

@@ -224,6 +224,8 @@ impl Clearance {
             if could_vouch {
                 return false;
             }
+            let (are_withheld, have_read) = (self.findings.are_withheld(), self.have_seats_read(cx, seats));
+            tracing::debug!(are_withheld, have_read, "the seats have not vouched");
             self.are_seats_in_vain = true;
             if self.all_unheard(cx).iter().any(|it| !self.named.contains(it)) {
                 (self.answers, self.held_since) = (Answers::Unasked, None);

@@ -54,6 +54,8 @@ pub(super) struct Call {
     first_answer_took: Option<Duration>,
     /// When to look again for go-betweens, which takes long in a large mesh.
     next_detours: Now,
+    /// Until when a read that is certain, and waits only to be thorough, takes no step.
+    rests_until: Now,
     /// Whether a laptop has emptied a full page of its book while this call was open.
     pub has_seen_room_made: bool,
 }
@@ -90,6 +92,7 @@ impl Call {
             cut_at: None,
             first_answer_took: None,
             next_detours: cx.now,
+            rests_until: cx.now,
             has_seen_room_made: false,
         }
     }
@@ -147,6 +150,9 @@ impl Call {
         knowledge: &mut Knowledge,
         learnt: &mut Learnt,
     ) -> Option<Roll> {
+        if !cx.is_due(self.rests_until) {
+            return None;
+        }
         // An archive of a new list may have answered before anything was handed over to it.
         if self.stage != *knowledge.lists.stage() {
             self.stage = knowledge.lists.stage().clone();
@@ -181,10 +187,13 @@ impl Call {
         let mut rest = archives.clone();
         self.rounds.answered().for_each(|(archive, _)| _ = rest.remove(&archive));
         if rest.iter().filter(|&&archive| self.may_yet_answer(cx, view, archive)).count() > 0 {
+            // In a storm a dozen of these are open, and each step looks at every archive.
+            self.rests_until = cx.now + (cx.now - self.began) / 16;
             return None;
         }
         // One that has begun to answer may have named records that have yet to come.
         let is_thorough = !rest.iter().any(|it| self.lines.get(it).is_some_and(Line::has_response));
+        tracing::debug!(is_thorough, ms = (cx.now - self.began).as_millis(), "a read for gateways has ended");
         Some(Roll { is_thorough, ..self.roll(knowledge, certainty, archives) })
     }
 
@@ -203,7 +212,9 @@ impl Call {
             cx.tell(News::CheckArchive(conn));
         }
         let since = if open.is_being_checked() { open.checked_at.min(self.began) } else { self.began };
-        !cx.is_due(since + SILENCE + (6 * open.rtt).min(SILENCE))
+        // The last heartbeats of one that has gone may have been timed in a crowd, and say nothing of how far away it is.
+        let rtt = if open.heard_at < self.began { open.least_rtt.min(open.rtt) } else { open.rtt };
+        !cx.is_due(since + SILENCE + (6 * rtt).min(SILENCE))
     }
 
     fn take_answers(&mut self, cx: &mut Cx, knowledge: &mut Knowledge, learnt: &mut Learnt) {

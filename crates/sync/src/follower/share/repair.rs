@@ -182,6 +182,15 @@ impl Scene<'_, '_> {
         wait.observe_daily(now, positions_of(lacking));
         let (mut turn, mut places) = (Vec::new(), BTreeMap::new());
         for &(stretch, missing) in lacking {
+            let lacking_keepers = ranked.iter().filter(|it| {
+                keepers.contains(it.id)
+                    && !stretch.holders.contains(&it.id)
+                    && !self.is_too_large_for(it.id, stretch)
+            });
+            let is_left_to_keepers = !keepers.contains(cx.me()) && lacking_keepers.count() >= missing;
+            if is_left_to_keepers && now < wait.began + LEFT_TO_KEEPERS {
+                continue;
+            }
             let too_small =
                 Vec::from_iter(self.unfit.keys().filter(|&&it| self.is_too_large_for(it, stretch)));
             let place = places.entry((&stretch.holders, too_small)).or_insert_with(|| {
@@ -191,16 +200,7 @@ impl Scene<'_, '_> {
             });
             let Some(place) = *place else { continue };
             let ours = wait.turn_at(place, missing, stretch);
-            let lacking_keepers = ranked.iter().filter(|it| {
-                keepers.contains(it.id)
-                    && !stretch.holders.contains(&it.id)
-                    && !self.is_too_large_for(it.id, stretch)
-            });
-            if keepers.contains(cx.me()) || lacking_keepers.count() < missing {
-                turn.push((stretch, ours));
-            } else if now >= wait.began + LEFT_TO_KEEPERS {
-                turn.push((stretch, &ours & &wait.watched));
-            }
+            turn.push((stretch, if is_left_to_keepers { &ours & &wait.watched } else { ours }));
         }
         turn
     }
