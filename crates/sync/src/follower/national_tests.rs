@@ -123,6 +123,28 @@ fn a_keeper_does_not_ask_every_archive_about_what_it_fetches_anyway() {
     assert!(!node.kit.news().iter().any(|news| matches!(news, News::AskAbout(_))));
 }
 
+#[test]
+fn an_archive_that_has_just_connected_is_asked_for_heartbeats_sooner_and_then_as_seldom_as_any() {
+    let Node { mut kit, mut follower, peers, .. } = Node::among(0, 120, 0);
+    let mut asked_at = BTreeMap::<_, Vec<_>>::new();
+    for second in 1..=160 {
+        kit.advance(Duration::from_secs(1));
+        follower.heartbeats.ping_those_due(&mut kit.cx());
+        for conn in peers.values().map(|peer| peer.conn) {
+            for sent in kit.sent(conn) {
+                if let Message::Ping(number) | Message::Beat { number, .. } = sent {
+                    follower.heartbeats.on_pong(&mut kit.cx(), conn, number).unwrap();
+                    asked_at.entry(conn).or_default().push(second);
+                }
+            }
+        }
+    }
+    for seconds in peers.values().map(|peer| &asked_at[&peer.conn]) {
+        let late = seconds.iter().filter(|&&second| second > 100).count();
+        assert!(seconds[0] <= 8 && seconds[1] <= 21 && late <= 3, "{seconds:?}");
+    }
+}
+
 /// `cargo test --release -p blindmesh-sync national -- --ignored --nocapture`
 #[test]
 #[ignore = "a benchmark"]

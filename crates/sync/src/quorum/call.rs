@@ -212,8 +212,9 @@ impl Call {
             cx.tell(News::CheckArchive(conn));
         }
         let since = if open.is_being_checked() { open.checked_at.min(self.began) } else { self.began };
-        // The last heartbeats of one that has gone may have been timed in a crowd, and say nothing of how far away it is.
-        let rtt = if open.heard_at < self.began { open.least_rtt.min(open.rtt) } else { open.rtt };
+        // The last heartbeat of one that has gone may have been timed in a crowd. A gateway goes by whoever answers, too.
+        let rtt_now = self.first_answer_took.filter(|_| open.heard_at < self.began);
+        let rtt = rtt_now.map_or(open.rtt, |it| it.min(open.rtt));
         !cx.is_due(since + SILENCE + (6 * rtt).min(SILENCE))
     }
 
@@ -390,4 +391,29 @@ fn parts_for(cx: &Cx, scope: &Scope) -> Parts {
 /// `None` if any signature is false.
 pub(super) fn verify_all(mesh: blindmesh_seal::MeshId, news: Vec<Announcement>) -> Option<Vec<Verified>> {
     news.into_iter().map(|it| it.verify(mesh)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::kit::{ARCHIVES, Kit, id};
+    use crate::quorum::Purpose;
+
+    #[test]
+    fn a_slow_heartbeat_earns_an_archive_more_time_in_a_thorough_read_only_while_it_talks() {
+        let (mut kit, follower, dialler) = (Kit::new(ARCHIVES[0]), Default::default(), Default::default());
+        let view = View { follower: &follower, dialler: &dialler, is_roster_stored: true };
+        let [silent, talking] = [ARCHIVES[1], ARCHIVES[2]].map(|name| kit.connect(name));
+        [silent, talking].into_iter().for_each(|conn| kit.conns.note_rtt(conn, SILENCE / 2));
+        kit.advance(SILENCE);
+        let (who, what) = ((CallId(1), Caller::Inquiry), (Aim::Quorum(Purpose::Read), Scope::All));
+        let mut call = Call::new(&mut kit.cx(), &mut Knowledge::default(), who, what, None);
+        call.first_answer_took = Some(SILENCE / 100);
+        for (hundredths, is_silent_awaited) in [(105, true), (2, false)] {
+            kit.advance(hundredths * SILENCE / 100);
+            kit.conns.get_mut(talking).unwrap().heard_at = kit.now;
+            assert_eq!(call.may_yet_answer(&mut kit.cx(), view, id(ARCHIVES[1])), is_silent_awaited);
+            assert!(call.may_yet_answer(&mut kit.cx(), view, id(ARCHIVES[2])));
+        }
+    }
 }
