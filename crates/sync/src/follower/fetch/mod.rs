@@ -241,6 +241,10 @@ impl Fetcher {
         self.pause.are_first_copies_arriving(now)
     }
 
+    pub fn is_upload_arriving(&self, now: Now) -> bool {
+        self.pause.is_upload_arriving(now)
+    }
+
     pub fn on_fetched(&mut self, now: Now) {
         self.pause.note_fetching(now);
     }

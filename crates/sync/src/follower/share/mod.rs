@@ -38,6 +38,8 @@ const KEPT_FILE: &str = "kept";
 /// The pause between reviews. It grows with the producers that the last one looked at, since it holds up every connection.
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
 const REVIEW_PAUSE_PER_PRODUCER: Duration = Duration::from_micros(200);
+/// The same while an upload is arriving. In a storm thousands have news, and nearly all only lack copies that their keepers fetch anyway.
+const REVIEW_PAUSE_AMONG_UPLOADS: Duration = Duration::from_millis(1);
 /// A review looks at the producers that have news, and at so many of the others in turn.
 const REVIEWED_IN_TURN: usize = 500;
 
@@ -151,7 +153,7 @@ impl Share {
     }
 
     /// Works out afresh what this archive wants, if that is due. Gives the producers of which it now wants something else.
-    pub fn review(&mut self, cx: &mut Cx, claims: &Claims) -> Option<Vec<MachineId>> {
+    pub fn review(&mut self, cx: &mut Cx, claims: &Claims, makes_way: bool) -> Option<Vec<MachineId>> {
         let has_heard_all = || claims.iter().all(|(_, it)| it.is_live || it.is_dark(cx.now));
         if cx.role != Role::Archive || cx.now < self.next_review || self.reviews == 0 && !has_heard_all() {
             return None;
@@ -166,7 +168,8 @@ impl Share {
         } else {
             (self.old, self.repairs, self.wanted) = Default::default();
         }
-        self.next_review = cx.now + REVIEW_EVERY + REVIEW_PAUSE_PER_PRODUCER * saturating_u32(due.len());
+        let pause = if makes_way { REVIEW_PAUSE_AMONG_UPLOADS } else { REVIEW_PAUSE_PER_PRODUCER };
+        self.next_review = cx.now + REVIEW_EVERY + pause * saturating_u32(due.len());
         self.reviews += 1;
         self.reviewed_version = if is_partial(cx) { claims.version() } else { 0 };
 
