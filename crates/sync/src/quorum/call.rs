@@ -17,13 +17,17 @@ use super::{CallId, Caller, Certainty, Finished, Knowledge, LiveLists, Roll, Sco
 use crate::cx::Cx;
 use crate::follower::can_meet;
 use crate::job::Outcome;
-use crate::limits::{DIAL_TIMEOUT, HEDGE, NAMED_PRODUCERS, PARTS_PER_CALL, QUERY_SILENCE, SILENCE};
+use crate::limits::{
+    DIAL_TIMEOUT, HEDGE, NAMED_PRODUCERS, PARTS_PER_CALL, QUERY_SILENCE, QUERY_TIMEOUT, SILENCE,
+};
 use crate::news::News;
 use crate::wire::{Piece, Stage};
 use crate::{ConnId, Nonce, Now};
 
 /// About how many producers share a part of the whole book.
 const PRODUCERS_PER_PART: usize = 8;
+/// A clerk gives an archive nothing more while this much waits to be sent to it.
+const LONG_QUEUE_BYTES: usize = 64 << 10;
 /// How long the archives that we can dial have to themselves, before others are asked through go-betweens.
 const HEAD_START: Duration = Duration::from_millis(100);
 /// The least that a round has, before late answers to the one before it are given a further one.
@@ -303,17 +307,26 @@ impl Call {
         archives: &BTreeSet<MachineId>,
     ) -> bool {
         let (mut ours, mut unasked) = (Ours::new(&self.subject, knowledge), Vec::new());
+        let mut awaits_a_queue = false;
         for &archive in archives.iter().filter(|&&it| self.rounds.awaits(it)).collect::<Vec<_>>() {
             let line = self.lines.entry(archive).or_default();
             if line.is_idle() {
                 match line.direct_way(cx, archive) {
+                    // A call ends with its quorum, so the next would add to the others' queues without end.
+                    Some(way)
+                        if !self.subject.presents.is_empty()
+                            && cx.out.queued_bytes(way.conn()) > LONG_QUEUE_BYTES =>
+                    {
+                        awaits_a_queue |= is_worth_waiting_for(cx, way.conn(), self.began)
+                    }
                     Some(way) => line.ask(cx, (archive, way), self.rounds.next_moment(), &mut ours, false),
                     None => unasked.push(archive),
                 }
             }
         }
-        let is_busy =
-            |lines: &BTreeMap<_, Line>| archives.iter().any(|it| lines.get(it).is_some_and(Line::is_busy));
+        let is_busy = |lines: &BTreeMap<_, Line>| {
+            awaits_a_queue || archives.iter().any(|it| lines.get(it).is_some_and(Line::is_busy))
+        };
         if unasked.is_empty() {
             return is_busy(&self.lines);
         }
@@ -375,6 +388,13 @@ impl Call {
             overflowed,
         }
     }
+}
+
+/// Whether a question would still be waited for, had it been queued when its call `began`. If so, asks for a tick to look again.
+fn is_worth_waiting_for(cx: &mut Cx, conn: ConnId, began: Now) -> bool {
+    let heard_at = cx.conns.get(conn).map_or(began, |open| open.heard_at.max(began));
+    cx.wake_by(cx.now + LEAST_ROUND);
+    cx.now < (heard_at + QUERY_SILENCE).min(began + QUERY_TIMEOUT)
 }
 
 /// To name many producers would cost more than to compare the whole book.

@@ -43,6 +43,8 @@ const STANDSTILL: Duration = Duration::from_secs(45);
 /// How many batches of one wait get their third copy again at a time. Only live writes do: a backlog is left to repair.
 const MENDED_BATCHES: usize = 64;
 
+/// A call that only gives takes no further check once it has this much. It queues that for every archive at once.
+const PRESENTS_BYTES: usize = 64 << 10;
 /// How much of the time that [`cost_of_call`] charges can be saved up.
 const SAVINGS: Duration = Duration::from_secs(1);
 
@@ -261,12 +263,14 @@ impl Confirmations {
         if !cx.is_due(self.next_giving) {
             return None;
         }
-        let (mut id, mut presents) = (None, Vec::new());
+        let (mut id, mut presents, mut bytes) = (None, Vec::new(), 0);
         for check in self.checks.iter_mut().filter(|check| check.call.is_none()) {
-            if cx.is_due(check.not_before)
+            if bytes < PRESENTS_BYTES
+                && cx.is_due(check.not_before)
                 && let Some(matches) = book.matches(check.producer, &check.runs)
             {
                 check.call = Some((*id.get_or_insert_with(|| CallId(cx.next_number())), true));
+                bytes += matches.iter().map(|it| it.wire_bytes()).sum::<usize>();
                 presents.extend(matches);
             }
         }

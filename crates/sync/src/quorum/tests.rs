@@ -1,12 +1,12 @@
 //! A laptop's roll calls. The tests play its archive.
 
-use blindmesh_roster::Trust;
+use blindmesh_roster::{Offer, Trust};
 use blindmesh_seal::Domain;
 
 use super::announcement::Announcement;
 use super::book::Parts;
 use super::*;
-use crate::kit::{ADMIN, ARCHIVES, GATEWAYS, Kit, Sample, id, signer};
+use crate::kit::{ADMIN, ARCHIVES, GATEWAYS, Kit, Sample, id, key, request, signer};
 use crate::wire::{Message, PartDigest, Pledge, Response};
 
 fn announcement(kit: &Kit, position: u64) -> Verified {
@@ -125,4 +125,43 @@ fn a_call_whose_page_fills_begins_afresh_once_and_then_says_that_it_lacks_someth
     kit.advance(QUERY_TIMEOUT);
     calls.advance(&mut kit.cx(), view, number);
     assert!(kit.news().iter().any(|it| matches!(it, News::Called(.., roll) if roll.overflowed == producers)));
+}
+
+#[test]
+fn calls_that_end_with_their_quorum_do_not_pile_up_announcements_for_an_archive_behind_a_full_line() {
+    let (mut kit, mut calls) = (Kit::new(ARCHIVES[0]), RollCalls::default());
+    let (conn, follower, dialler) = (kit.connect(ARCHIVES[1]), Follower::default(), Dialler::default());
+    let view = View { follower: &follower, dialler: &dialler, is_roster_stored: true };
+    let presents = Vec::from_iter((0..50).map(|it| announcement(&kit, 2 * it)));
+    let mut number = CallId(0);
+    for _ in 0..20 {
+        calls.calls.clear();
+        number = CallId(kit.cx().next_number());
+        let what = (Aim::Quorum(Purpose::Announce), Scope::Producers([].into()));
+        calls.knowledge.start(&mut kit.cx());
+        calls.begin_as(&mut kit.cx(), (number, Caller::Check), what, None);
+        calls.calls.get_mut(&number).unwrap().present(presents.clone());
+        calls.advance(&mut kit.cx(), view, number);
+    }
+    let questions =
+        |kit: &mut Kit| kit.sent(conn).iter().filter(|it| matches!(it, Message::Call { .. })).count();
+    assert!((1..5).contains(&questions(&mut kit)));
+    calls.advance(&mut kit.cx(), view, number);
+    assert_eq!(questions(&mut kit), 1, "the last call asks once the queue has gone");
+}
+
+#[test]
+fn archives_that_are_declared_fast_are_the_first_choice_for_clerks() {
+    let (mut kit, calls) = (Kit::new(ARCHIVES[0]), RollCalls::default());
+    let (follower, dialler) = (Follower::default(), Dialler::default());
+    let view = View { follower: &follower, dialler: &dialler, is_roster_stored: true };
+    let (fast, offer) = (["fast-1", "fast-2", "fast-3"], Offer { is_fast: true, ..Offer::default() });
+    kit.admit_beyond_limits(
+        ADMIN,
+        fast.map(|it| request(it, Role::Archive).offering(&key(it), offer).unwrap()),
+    );
+    let mut conns = Vec::from_iter(fast.iter().chain(&ARCHIVES[1..]).map(|name| kit.connect(name)));
+    let (expected, cx) = (BTreeSet::from_iter(conns[..3].to_vec()), kit.cx());
+    conns.sort_by_key(|&it| clerks::rank(&cx, view, &calls.knowledge.lists, cx.conns.get(it).unwrap()));
+    assert_eq!(BTreeSet::from_iter(conns[..3].to_vec()), expected);
 }
