@@ -106,6 +106,7 @@ Each page begins with its status: current, replaced by another page, replaced in
 | [The scarcest first](scarcest-first.md) | Taking back a long request that keeps scarcer objects waiting |
 | [The census](census.md) | Counting runs, on heartbeats that answer our own question |
 | [What archives say](chatter.md) | Pledges as claims, and heartbeats that do not grow with the mesh |
+| [Three regressions of the national storm](national-regressions.md) | A stale round trip, a slow heartbeat and clerks on thin lines; switches of the failover that gained nothing |
 | [The national storm](national-storm.md) | 10,000 gateways and 120 archives on separate machines, and what broke |
 | [Waiting for receipts](waiting-for-receipts.md) | Roll calls that grew with the square of the archives, and live writes behind further copies |
 | [Earlier runs of growth](earlier-growth.md) | The runs and forecasts that GROWTH.md no longer gives in full |

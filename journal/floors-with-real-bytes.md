@@ -53,6 +53,7 @@ So all three goals are below what this format allows, and the radios were 87% fu
 | To get there | Why not |
 |---|---|
 | Derive each object's key from its link, and send no access record | A cover works by hiding that record. Without one, a stolen laptop opens the backlog. |
+| One secret for a run of objects, from a tree of hashes, so that a batch has a few access records in all | It keeps covers, and would give 1.70 radio bytes and a wait of 1.31 at best. That still misses, and changes the outbox, the batch, the rewrap and both readers. It was only reasoned. |
 | A commitment of 16 bytes | It gives 1.87, for half the strength against a gateway that makes one object open in two ways. |
 | Join saved rows into one object | A gateway cannot open what it has saved. Rows that it takes from a watched file are already gathered before they are sealed. |
 

@@ -10,7 +10,7 @@ The tables give what it found then. Another model has since added what became of
 
 ## Tests that were weaker
 
-The remedies for `well5` and for hangs in races are applied. `stress34` has three outages again. We know of no run of it so, and of no measure of a release build's whole peak.
+The remedies for `well5` and for hangs in races are applied. `stress34` has three outages again. A release build's whole peak was [measured later](threads-and-memory.md#a-queue-that-took-twice-its-bound), and was over 32 MiB.
 
 | Test | What it no longer catches | Remedy |
 |---|---|---|

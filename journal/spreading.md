@@ -67,3 +67,5 @@ Each line was full within three seconds of the return, and stayed so. The rest i
 
 **Real processes have not shown that.** One run of `dark-third.toml`, on a host that was short of processors, was cut off 66 s after the return, and had not converged. Its lines needed about 30 s.
 We did not trace it. The rests that a starved archive takes between requests are the first thing to look at.
+
+**A smaller one has.** In `dark-third-small`, five of fifteen archives miss 52.6 MB, which is 16.8 s of their lines. All had it 23.4 s after their return, or 1.39 times that. That is one run on packet links, on a host with a load of 200.

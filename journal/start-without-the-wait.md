@@ -167,4 +167,4 @@ The third run of `9ccf95d6` was ended by our own time limit, 24 s into its wait 
 | Converged, s | 106.8, 107.0, 108.2 | **123.3, 116.8** |
 | Processor time for a copy, ms | 1.33, 1.35, 1.40 | **1.73, 1.67** |
 
-The goal of 1.15 is met, but the last release met it too. The median wait is halved. The three figures in bold are worse, and we have not traced why. `rough-storm` and `churn` were not played.
+The goal of 1.15 is met, but the last release met it too. The median wait is halved. The three figures in bold are worse, and were [traced later](national-regressions.md). `rough-storm` and `churn` were not played.
