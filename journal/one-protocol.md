@@ -36,3 +36,25 @@ They had been refused as never released, though that commit was on the main bran
 records may have a settlement or an allowance in the open. Both are read again. Its capsules name no earlier lives, so its objects are ordered by era and position, and need no proof, like the first release's.
 Its backlog is sent in new batches, which at first claimed lives for it, so that a file's old and new rows read as a conflict. Now an outbox with no trail notes its end at the upgrade, and batches before that have flag 256.
 The file of eras does not decode, and is made again from the gateway's own last batch.
+
+## What is left of earlier releases
+
+A review proposed to convert old folders once, in one module, and expected that to save 300 lines. We listed every such place in `sync`, `node` and `cli`, and did not gather them.
+
+| Conversion | Where it is made |
+|---|---|
+| Losses and alarms in `gateway-reports` | `sync/alerts/reports/earlier.rs` |
+| Deltas' record, and what was announced or written off, in `unannounced` | `sync/publisher/deltas.rs` and `owed.rs` |
+| A bare profile | `node/folder_version.rs` |
+| `spending.json` | `node/budget.rs` |
+| The memos of files that were put | `node/save/deltas/memos/mod.rs` |
+| Names that were left in the clear | `node/read.rs` |
+| The marks on a folder of copies | `cli/copies.rs` |
+
+All but the first take under fifteen lines, and convert as they read. A step that rewrites a folder once has to write, and a gateway must send its backlog from a card that takes no write.
+So each reader would still need the old shape, or the engine a second place to read from. Two of them also need keys that the folder's lock does not give.
+
+Three things exist only for the first release's programs, and stay since they are not there to talk to those. `early_version` and the publisher's `awaits_hello` let the alert `other_version` name such a peer.
+The bar in `data/keys` keeps that program from deleting a backlog which it cannot read.
+
+We also searched those crates, by name, for public items with no caller, variants that nothing sends and settings that nothing sets. That found two methods, one message, and the conversion of a list that no release wrote. Those are gone.

@@ -31,12 +31,7 @@ pub(crate) struct Relayed {
 
 impl Relayed {
     pub fn load(cx: &mut Cx) -> Self {
-        let mut envelopes: BTreeMap<_, _> = cx.load_state(RELAYED_FILE);
-        if envelopes.is_empty() {
-            // An earlier version kept a plain list.
-            envelopes.insert(cx.me(), cx.load_state(RELAYED_FILE));
-        }
-        Self { envelopes, given: BTreeMap::new() }
+        Self { envelopes: cx.load_state(RELAYED_FILE), given: BTreeMap::new() }
     }
 
     pub fn keep(&mut self, cx: &mut Cx, archive: MachineId, notes: Vec<Bytes>) -> Handled {

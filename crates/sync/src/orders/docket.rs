@@ -135,11 +135,6 @@ impl Docket {
         }
     }
 
-    /// The greatest serial of this admin's that the gateway has had, or 0.
-    pub fn last_serial(&self, author: MachineId) -> u64 {
-        self.column(author).map_or(0, |it| it.lines.iter().map(|line| line.0).fold(it.floor, u64::max))
-    }
-
     /// Whether the gateway has yet to be given this.
     pub fn lacks(&self, order: &Order) -> bool {
         match order.stage {

@@ -249,6 +249,15 @@ impl PostOffice {
         }
     }
 
+    /// A gateway's visit has named its description.
+    pub fn on_described(&mut self, cx: &mut Cx, gateway: Peer, short_hash: u32) {
+        if !self.exchange.has_caught_up(cx) && self.bag.orders_to(gateway.id).next().is_some() {
+            send(cx, gateway.conn, Post::WantDescription)
+        } else {
+            self.counter.on_described(cx, &self.bag, &self.files, gateway, short_hash)
+        }
+    }
+
     pub fn on_visit(&self, cx: &mut Cx, visitor: Peer) {
         if self.bag.orders_to(visitor.id).next().is_some() {
             tell_time(cx, visitor.conn);
@@ -260,14 +269,6 @@ impl PostOffice {
         use Role::{Analyst, Archive, Gateway};
         let conn = peer.conn;
         match (cx.role, peer.role, post) {
-            (Archive, Gateway, Post::Described(_))
-                if !self.exchange.has_caught_up(cx) && self.bag.orders_to(peer.id).next().is_some() =>
-            {
-                send(cx, conn, Post::WantDescription)
-            }
-            (Archive, Gateway, Post::Described(hash)) => {
-                self.counter.on_described(cx, &self.bag, &self.files, peer, hash)
-            }
             (Archive, Gateway, Post::WantVouchers(nonce)) => {
                 // With neither, it has been reminded, and will ask again about its next description.
                 if let Some(description) =

@@ -153,7 +153,7 @@ fn a_gateway_that_lacks_no_order_is_sent_nothing_and_one_that_lacks_many_gets_th
     let (fresh, orders) = (description(1, docket([])), Vec::from_iter((1..=20).map(order)));
     let mut archive = Machine::new(ARCHIVES[0], std::slice::from_ref(&fresh));
     let gateway = archive.kit.peer(WEIR);
-    archive.office.on_post(&mut archive.kit.cx(), gateway, Post::Described(fresh.short_hash())).unwrap();
+    archive.office.on_described(&mut archive.kit.cx(), gateway, fresh.short_hash());
     archive.office.on_visit(&mut archive.kit.cx(), gateway);
     archive.office.take_carried(&mut archive.kit.cx(), &orders[1..]);
     assert!(archive.kit.sent(gateway.conn).is_empty(), "all wait for the first");
@@ -362,7 +362,8 @@ fn an_archive_that_may_have_an_old_disk_hands_over_no_order_until_it_has_caught_
     let mut archive = Machine::just_started(ARCHIVES[0], &[old_card.clone(), order(1)]);
     let (gateway, honest) = (archive.kit.peer(WEIR), archive.kit.peer(ARCHIVES[2]));
     archive.find_alike(ARCHIVES[1]);
-    assert!(archive.hear(gateway, Post::Described(old_card.short_hash())).is_empty());
+    archive.office.on_described(&mut archive.kit.cx(), gateway, old_card.short_hash());
+    assert!(matches!(posts(&mut archive.kit, gateway.conn)[..], [Post::WantDescription]));
     assert!(archive.hear(gateway, mail_of([&old_card])).is_empty());
     archive.hear(honest, mail_of([&later]));
     archive.find_alike(ARCHIVES[2]);
@@ -467,7 +468,7 @@ fn an_archive_passes_on_an_objection_and_asks_past_those_that_are_silent_or_sign
     let mut archive = Machine::new(ARCHIVES[0], &[old_card()]);
     let (gateway, nonce) = (archive.kit.peer(WEIR), Nonce([1; 16]));
     let [first, second] = [1, 2].map(|it| archive.kit.peer(ARCHIVES[it]));
-    archive.hear(gateway, Post::Described(old_card().short_hash()));
+    archive.office.on_described(&mut archive.kit.cx(), gateway, old_card().short_hash());
     archive.hear(gateway, Post::WantVouchers(nonce));
     archive.kit.advance(std::time::Duration::from_secs(1));
     archive.office.advance(&mut archive.kit.cx());

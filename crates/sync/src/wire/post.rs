@@ -20,8 +20,7 @@ pub enum Post {
 
     // A gateway and its archive.
 
-    /// Comes before a visit: the short hash of the gateway's description. It needs no answer.
-    #[n(1)] Described(#[n(0)] u32),
+    /// Answers a visit that names a description which the sender lacks.
     #[n(2)] WantDescription,
     /// Follows all that the archive has to say to the description with this short hash.
     #[n(3)] Noted(#[n(0)] u32),
