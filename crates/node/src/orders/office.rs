@@ -151,7 +151,7 @@ impl Office {
             let why = match orders.iter().find(|it| it.order == *label).map(|it| (it.state, &it.why)) {
                 Some((OrderState::Refused, why)) => why.clone().unwrap_or_default(),
                 Some((OrderState::Expired, _)) => {
-                    "its clock is over a week ahead of this laptop's".to_owned()
+                    "its clock has jumped ahead by over a week: ask again".to_owned()
                 }
                 // Another admin's question may end first.
                 _ => return Ok(None),

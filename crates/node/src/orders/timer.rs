@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use blindmesh_seal::MachineId;
 use blindmesh_sync::orders::OrderId;
 
+use super::setting::DIAGNOSIS;
 use super::standing::{OpenOrder, Standing};
 
 /// The card is told how long an order has run whenever this process's part of that has grown by this share.
@@ -114,8 +115,10 @@ impl Timer {
         taken_at_s: Option<u64>,
         now: Duration,
     ) -> Option<Duration> {
-        // It was given before it came, whatever its author's clock said.
-        let began_s = order.instruction.given_at_s.min(taken_at_s.unwrap_or(u64::MAX));
+        // It was given before it came, whatever its author's clock said. A question lasts from when it came, so that
+        // a gateway whose clock is ahead answers it.
+        let (given_at_s, is_question) = (order.instruction.given_at_s, order.instruction.sets(DIAGNOSIS));
+        let began_s = taken_at_s.map_or(given_at_s, |at| if is_question { at } else { at.min(given_at_s) });
         let age = now.saturating_sub(Duration::from_secs(began_s)).max(self.run(order));
         Some(length(order)?.saturating_sub(age))
     }
