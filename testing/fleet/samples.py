@@ -2,9 +2,12 @@
 
 import io
 import random
+import re
 import tarfile
 import time
 
+# Each program has this line, which begins with its serial. A shell script that has one can be signed as a release.
+STAMP = re.compile(rb"blindmesh stamp: (\d{10}) (\d{10}) (\d{10}) (\d{10}) [ -~]{31}\n")
 _ODD_VALUES = ["", "NAN", "-0.000", "-9999", "+1.50", "1e-07", ".5", "007", "9" * 25]
 
 

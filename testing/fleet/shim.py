@@ -30,6 +30,10 @@ class Shim:
         self._usual = _STATE.pack(offset_s, 0, 0, 0, 0)
         self._state.write_bytes(self._usual)
 
+    @property
+    def clock_offset_s(self) -> int:
+        return int(_STATE.unpack(self._usual)[0])
+
     @contextmanager
     def set(self, facts: dict[str, object], **values: int) -> Iterator[None]:
         """Sets these fields for a while, and notes in `facts` how many reads failed."""

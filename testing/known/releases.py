@@ -1,14 +1,12 @@
 """A mesh's charter and its releases. Each release is a shell script, which runs the real program or misbehaves."""
 
 import json
-import re
 import shutil
 from pathlib import Path
 
+from ..fleet.samples import STAMP
 from .mesh import PROGRAM, Mesh, Node
 from .outcome import until
-
-_STAMP = re.compile(rb"blindmesh stamp: (\d{10}) (\d{10}) (\d{10}) (\d{10}) [ -~]{31}\n")
 
 
 class Vault:
@@ -23,7 +21,7 @@ class Vault:
         self.sound = self.desk / "sound"
         self.sound.hardlink_to(self.program)
         self.sound.with_suffix(".times").write_text("0 6000 0 0")
-        self._stamp = next(_STAMP.finditer(self.program.read_bytes()))
+        self._stamp = next(STAMP.finditer(self.program.read_bytes()))
         self.serial = int(self._stamp[1])
         for gateway in gateways:
             gateway.program = self.program

@@ -10,7 +10,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from .record import EXTRAS, FAULTS, STORIES, play
+from .record import ALWAYS, EXTRAS, FAULTS, STORIES, play
 
 
 def parse_options() -> argparse.Namespace:
@@ -25,16 +25,17 @@ def parse_options() -> argparse.Namespace:
     option("--copies", type=int, help="have the archives keep shares, with this many copies of each object")
     option("--laptops", type=int, default=3, help="those that are not stolen; 3 at least")
     option("--packets", action="store_true", help="real packets, on radios that lose some; needs root")
+    option("--dark", action="store_true", help="keep a third of the archives dark during all the other faults")
     option("--mild", action="store_true", help="only the command line, and the faults that a short run recovers from")
     option("--fault-every", type=float, default=0.6, help="seconds, on average")
     option("--pace", type=float, default=1, help="how fast the clients go")
-    names = ",".join(FAULTS + STORIES + EXTRAS)
+    names = ",".join(FAULTS + STORIES + EXTRAS + ALWAYS)
     option("--only", default="", help=f"these, and not those that the seed draws: {names}")
     option("--without", default="")
     options = parser.parse_args()
     if options.gateways < 13 or options.archives < 7 or options.laptops < 3:
         parser.error("a run needs at least 13 gateways, 7 archives and 3 laptops")
-    if unknown := set(f"{options.only},{options.without}".split(",")) - {"", *FAULTS, *STORIES, *EXTRAS}:
+    if unknown := set(f"{options.only},{options.without}".split(",")) - {"", *FAULTS, *STORIES, *EXTRAS, *ALWAYS}:
         parser.error(f"there is no fault or story called {', '.join(sorted(unknown))}")
     if not options.program.is_file():
         parser.error(f"there is no {options.program}: run `cargo build --release`, or give --program")

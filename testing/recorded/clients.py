@@ -4,6 +4,7 @@ import base64
 import hashlib
 import itertools
 import os
+import re
 import shutil
 import threading
 import time
@@ -17,7 +18,9 @@ import botocore.exceptions
 from blake3 import blake3
 
 from ..fleet.samples import tar
-from .content import MARK, ROW, body, sha
+from .content import MARK, ROW, body, dated_rows, picture, sha
+
+ASIDE = ".suspect/"  # Where `get -r` moves a copy whose data has become suspect.
 
 heard = threading.local()
 warnings.simplefilter("always", blindmesh.Doubt)
@@ -32,6 +35,7 @@ class Clients:
     def __init__(self, fleet):
         self.fleet, self.record, self.counter, self.large_left = fleet, fleet.record, itertools.count(), 45 << 20
         self.names, self.saved, self.tags, self.buckets, self.lock = {}, [], {}, {}, threading.Lock()
+        self.days, self.dated = itertools.count(), {}  # How long the file of each key of dated rows has grown.
 
     def s3(self, m):
         with self.lock:
@@ -74,7 +78,9 @@ class Clients:
     def put(self, m, dice, large=False, wait=None, name=None, size=None):
         drafted, key, drafted_size = self.draft(dice, large)
         key, size = (key.replace("rows", "noise"), size) if size else (key, drafted_size)
-        name, wait = name or drafted, dice.random() < 0.15 if wait is None else wait
+        return self.save(m, name or drafted, key, size, dice.random() < 0.15 if wait is None else wait)
+
+    def save(self, m, name, key, size, wait):
         answer = m.call(
             "put", "--json", *["--wait"] * wait, "--name", name, "-", data=body(key, size), limit=8 if wait else 90
         )
@@ -83,6 +89,18 @@ class Clients:
         if id and wait:
             self.record.add("confirm", who=m.name, way="put --wait", id=id[:16], **answer.facts)
         return id
+
+    def put_picture(self, m, dice):
+        """One in five is cut short, as by a camera that lost power."""
+        size = len(picture(key := f"jpeg {(number := next(self.counter))}"))
+        size = size if dice.random() < 0.8 else dice.randrange(size // 2, size)
+        self.save(m, f"{MARK}-{number}.jpg", key, size, dice.random() < 0.3)
+
+    def put_copy(self, m, dice):
+        """The start of a log of dated rows, under another name."""
+        if self.dated:
+            key, size = dice.choice(list(self.dated.items()))
+            self.save(m, f"{MARK}-copy-{next(self.counter)}.csv", key, ROW * dice.randint(1, size // ROW), False)
 
     def put_tar(self, m, dice, count=None, size=None):
         """Many files in one command."""
@@ -141,9 +159,10 @@ class Clients:
             return True
         return False
 
-    def logger(self, m, rewrites=True):
+    def logger(self, m, rewrites=True, is_dated=False):
         """One file grows, one is rotated, and one is emptied or deleted, and written again."""
         folder, files, keys = m.config["watch"], {}, {}
+        new_key = lambda: f"dated {next(self.days)}" if is_dated else f"rows {next(self.counter)}"
 
         def look_again():
             """Its folder is on the gateway's own card, which has lost power or been put back. It goes on from "
@@ -173,7 +192,7 @@ class Clients:
 
         def write(m, dice):
             name = f"{MARK}-{dice.choice(['grows', 'grows', 'rotated'] + ['rewritten'] * rewrites)}.csv"
-            (key, size), t0 = files.get(name) or (f"rows {next(self.counter)}", 0), self.record.now()
+            (key, size), t0 = files.get(name) or (new_key(), 0), self.record.now()
             if size and "grows" not in name and dice.random() < 0.12:
                 if "rotated" in name:
                     os.rename(f"{folder}/{name}", f"{folder}/{(old := f'{MARK}-old-{next(self.counter)}.csv')}")
@@ -181,11 +200,12 @@ class Clients:
                     files[old] = key, size
                 elif dice.random() < 0.5:
                     os.unlink(f"{folder}/{name}")
-                key, size = f"rows {next(self.counter)}", 0
+                key, size = new_key(), 0
             files[name], keys[key] = (key, end := size + ROW * dice.choice([1, 1, 2, 5, 40])), True
             with open(f"{folder}/{name}", "ab" if size else "wb", buffering=0) as file:
                 file.write(body(key, end)[size:])
                 self.wrote(m, name, key, end, way="watch", t0=t0)
+                self.dated |= {key: end} if is_dated else {}
                 if dice.random() < 0.2:
                     os.fsync(file.fileno())
 
@@ -321,18 +341,32 @@ class Clients:
         lines = [[line.get("name"), line["id"][:16], line["size"], line.get("suspect")] for line in answer.lines()]
         self.record.add("list", who=m.name, way="ls", view=view, prefix=prefix, lines=lines, **answer.facts, **facts)
 
+    def table(self, m, dice):
+        """All of one station's dated rows, or those from the middle of one file to the middle of another."""
+        period = None
+        if self.dated and dice.random() < 0.5:
+            ends = dice.choices(list(self.dated.items()), k=2)
+            period = sorted(dice.choice(dated_rows(key, size // ROW + 1))[0] for key, size in ends)
+        flags = ["--since", period[0], "--until", period[1]] if period and period[0] < period[1] else []
+        answer = m.call("rows", "--json", "logger3/*.csv", *flags)
+        rows = [[line["time"], line.get("column3")] for line in answer.lines()]
+        facts = {**answer.facts, "said": re.sub(r".* has no header, so .*\n?", "", answer.said)}
+        self.record.add("table", who=m.name, way="rows", period=period if flags else None, rows=rows, **facts)
+
     def mirror(self, m, dice, prefix=None, fresh=False, flags=(), **facts):
         prefix, folder = (
             f"{self.pick(dice)[0]}/" if prefix is None else prefix,
             self.fleet.root / f"{m.name}.{'fresh' if fresh else 'kept'}",
         )
         answer = m.call("get", "-r", *flags, prefix, "-o", folder, limit=180)
+        files = self.files_in(folder, prefix)
         self.record.add(
             "folder",
             who=m.name,
             way="get -r",
             prefix=prefix,
-            files=self.files_in(folder, prefix),
+            files={name: got for name, got in files.items() if not name.startswith(ASIDE)},
+            aside={name.removeprefix(ASIDE): got for name, got in files.items() if name.startswith(ASIDE)},
             stale=bool(flags),
             kept=not fresh,
             **answer.facts,

@@ -2,7 +2,7 @@
 
 import copy
 
-from .content import ROW
+from .content import ROW, dated_rows, picture
 from .judge import Judge, digest
 
 
@@ -400,6 +400,92 @@ class Forgeries(Lies):
             self.ask("confirm", who=who, way="sync")
         for status in self.all("status"):
             status["alerts"] = [alert for alert in status.get("alerts", []) if alert["code"] != "cloned"]
+
+    def set_aside(self, write, name):
+        copy = {f"{name}.1": [write["size"], digest(write["key"], write["size"])]}
+        self.ask("folder", who="ada", way="get -r", prefix="x/", files={}, aside=copy)
+
+    def an_honest_file_is_set_aside(self):
+        """a copy is set aside that is not a suspect version"""
+        self.set_aside(self.kept, self.kept["name"])
+
+    def a_copy_that_is_aside_has_another_files_bytes(self):
+        """a copy is set aside that is not a suspect version"""
+        self.set_aside(self.kept, self.truth.by_id[self.all("hide", way="remove")[0]["ids"][0]]["name"])
+
+    def s3_is_down_long_after_the_command_that_its_node_awaited(self):
+        """a read is refused beside a quorum"""
+        self.ask("awaited", who="ada", launched=self.events[-1]["t1"] + 100)
+        t0 = self.events[-1]["t1"] + 6
+        self.add("read", who="ada", way="s3", name="plain/x", code=None, said="Could not connect", t0=t0, t1=t0)
+
+    def storm(self, **facts):
+        self.ask("storm", 1000, dark=["a0", "a1", "a2"], gateways=["plain"])
+        self.add("note", t1=self.events[-1]["t0"])
+        self.ask("confirm", who="plain", way="sync", occasion="storm", **facts)
+
+    def a_gateway_never_drains(self):
+        """a gateway that lost power does not drain with a third of the archives dark"""
+        self.storm(code=3)
+
+    def a_gateway_takes_a_minute_to_drain(self):
+        """a gateway that lost power does not drain with a third of the archives dark"""
+        self.storm(seconds=60)
+
+    def a_listing_after_the_storm_is_refused(self):
+        """a read is not certain after the storm"""
+        self.storm()
+        self.ask("list", who="ada", way="ls", view="--objects", prefix="", lines=[], code=3, occasion="storm")
+
+    def a_diagnosis_is_of_an_earlier_start(self):
+        """a diagnosis does not come, or is of another node"""
+        self.ask("diagnosis", who="ada", told=["plain", 1], true=["plain", 2])
+
+    def an_order_is_not_handed_down(self):
+        """a replacement lacks its station's order"""
+        self.ask("heir", who="heir", ordered="*.none", has="none")
+
+    def a_release_that_crashes_stays(self):
+        """a trial does not begin, or does not end"""
+        self.ask("trials", who="ada", wanted={"plain": "went_back"}, seen={"plain": ["on_trial", None]})
+
+    def table(self, *places, **facts):
+        # Three rows are announced, and the table has those in these places.
+        self.ask("write", who="logger3", name="logger3/a.csv", way="watch", key="dated 0", size=3 * ROW, id=None)
+        self.ask("confirm", who="logger3", way="sync")
+        rows = [list(dated_rows("dated 0", 4)[place]) for place in places]
+        self.ask("table", who="ada", way="rows", rows=rows, **{"period": None, **facts})
+
+    def a_table_has_a_row_too_many(self):
+        """a table has a row that nobody wrote in its period"""
+        self.table(0, 1, 2, 3)
+
+    def a_table_has_another_value(self):
+        """a table has a row that nobody wrote in its period"""
+        self.table(0, 1, 2)
+        self.events[-1]["rows"][1][1] += 0.001
+
+    def a_table_has_the_row_at_which_its_period_ends(self):
+        """a table has a row that nobody wrote in its period"""
+        self.table(0, 1, 2, period=[time for time, _ in dated_rows("dated 0", 3)[::2]])
+
+    def a_table_repeats_a_row(self):
+        """a table has a dated row twice"""
+        self.table(0, 1, 1, 2)
+
+    def a_table_has_two_rows_swapped(self):
+        """a table is out of order"""
+        self.table(0, 2, 1)
+
+    def a_table_is_short(self):
+        """a table lacks an announced row, and exits 0"""
+        self.table(0, 2)
+
+    def a_picture_crosses_the_radio_whole(self):
+        """a picture is not packed"""
+        size = len(picture("jpeg 0"))
+        self.ask("write", who="plain", name="plain/a.jpg", way="put", key="jpeg 0", size=size, id="0")
+        next(e for e in self.all("list", occasion="last") if e["who"][1].isdigit())["lines"].append([None, "0", size, None])
 
 
 def uncaught_forgeries(events):

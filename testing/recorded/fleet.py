@@ -7,6 +7,7 @@ import signal
 import subprocess
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from functools import partial
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -24,6 +25,11 @@ def spawn(work, *arguments):
     thread = threading.Thread(target=work, args=arguments, daemon=True)
     thread.start()
     return thread
+
+
+def each(work, items, at_once=32):
+    with ThreadPoolExecutor(at_once) as pool:
+        return list(pool.map(work, list(items)))
 
 
 class Record:
@@ -128,6 +134,7 @@ class Machine(machine.Machine):
         super().__init__(name, fleet.root / name / "node", fleet.program, fleet.root / f"{name}.log")
         self.fleet, self.role, self.station, self.runs = fleet, role, station or name, runs
         self.home, self.image, self.trouble = self.dir.parent, None, threading.Lock()
+        self.launched = None  # When its node was launched, until that answers.
         self.as_enrolled = fleet.root / f"{name}.enrolled"
         self.shim = shim.Shim(fleet.shim, fleet.root / f"{name}.shim")
         self.env = {**self.shim.env, "NO_COLOR": "1"}
@@ -161,17 +168,22 @@ class Machine(machine.Machine):
             t0, run = self.fleet.record.now(), self.run(*words, data=data, limit_s=limit)
             code, said = None if was_killed(run) else run.returncode, run.stderr.decode(errors="replace").strip()
             answer = Answer(words, t0, self.fleet.record.now(), code, run.stdout, said)
+        if "s3" in self.config and (launched := self.launched) and code is not None and self._awaits_commands():
+            self.fleet.record.add("awaited", who=self.name, what=str(words[0]), launched=launched, **answer.facts)
         if answer.code not in (None, 0, 1, 2, 3) or "panicked" in answer.said:
             self.fleet.record.add("crash", who=self.name, what=str(words[0]), **answer.facts)
         assert not must or answer.code == 0, f"{self.name}: {words} exits {answer.code}: {answer.said}"
         return answer
+
+    def _awaits_commands(self):
+        return "waiting for the commands" in self.last_words() and self.is_starting()
 
     def must(self, *words, send=b""):
         return self.call(*words, "--json", data=send, must=True).lines()
 
     def start(self):
         if self.runs and not self.process:
-            process = self.launch()
+            self.launched, process = self.fleet.record.now(), self.launch()
             self.fleet.record.add("start", who=self.name)
             spawn(self._notice_end, process)
             if self.role != "archive":
@@ -180,6 +192,7 @@ class Machine(machine.Machine):
     def _follow(self, process):
         while self.process is process and self.is_starting():
             time.sleep(0.02)
+        self.launched = None if self.process is process else self.launched
         with self.spawn("events", "--json", stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as events:
             for event in (json.loads(line) for line in events.stdout if line.endswith(b"\n")):
                 if event["event"] in ("replicated", "announced"):

@@ -11,6 +11,7 @@ import json
 import re
 import sys
 from collections import Counter, defaultdict
+from functools import lru_cache
 from itertools import product
 from math import inf
 
@@ -18,7 +19,9 @@ from .content import MARK, ROW
 from .evidence import KEY, could_rot, digest
 from .judge_ending import ending
 from .judge_events import confirm_writes, receipts
+from .judge_formats import formats
 from .judge_refusals import is_doubt_founded, refusals
+from .judge_storm import figures, storms
 from .weather import RECOVERY_S
 
 SCAN_S = 4  # With no `sync`, a watched row is saved once its gateway has run undisturbed for this long: twenty scans.
@@ -37,20 +40,28 @@ LASTING = re.compile(
     r"|has not all arrived|suspect, and|known to an archive"
 )
 HARMLESS = ("cut", "partition", "clock", "busy", "thin", "throttle")  # To a machine's own work.
-BULKY = ("files", "lines", "held", "opened", "opened_by", "recovered", "ids", "uncopied")  # Left out of a breach.
+BULKY = ("files", "lines", "held", "opened", "opened_by", "recovered", "ids", "uncopied", "rows", "aside")  # Left out of a breach.
 WEAR = ("card-rot", "any-rot", "glitch")
 MIB = {"gateway": 32, "archive": 256, "analyst": 512}
 
 
 def outlives_card(write):
-    """Whether its gateway can save it again: `logger1` watches a folder that no fault of its card reaches."""
-    return write["who"] == "logger1" and write["way"] == "watch"
+    """Whether its gateway can save it again: these two watch folders that no fault of their cards reaches."""
+    return write["who"] in ("logger1", "logger3") and write["way"] == "watch"
 
 
 def objects_lost(alert):
     """How many losses on its own card an alert owns up to."""
     count = alert["code"] == "saved_lost" and re.search(r"(\d+) saved object", alert.get("message", ""))
     return int(count[1]) if count else 0
+
+
+@lru_cache(64)
+def excuses(said, is_pinned, is_whole, is_listing):
+    lines = [line for line in said.splitlines() if not NO_EXCUSE.search(line) and line.strip()]
+    lines = [line for line in lines if not (is_pinned and "no archive in reach, so" in line)]
+    # A listing is not refused for a doubt that is about one of its files.
+    return [line for line in lines if not is_whole or ACCEPTED.search(line) or is_listing and LASTING.search(line)]
 
 
 class Judge:
@@ -73,6 +84,7 @@ class Judge:
                 )
                 fault = {**fault, "kind": kind}
             self.faults[fault["who"]].append(fault)
+        self.lost_disks = [fault for fault in self.of["fault"] if fault["kind"] in ("wipe", "rollback")]
         for hide in self.of["hide"]:
             for id in hide["ids"]:
                 self.hidings[id].append(hide)
@@ -250,11 +262,8 @@ class Judge:
 
     def doubts(self, read, name):
         """What the user was told that bears on this name, and could excuse an old or a short answer."""
-        lines = [line for line in read["said"].splitlines() if not NO_EXCUSE.search(line) and line.strip()]
-        lines = [line for line in lines if not ("pinned" in read and "no archive in reach, so" in line)]
-        if read["code"] == 0 and not read.get("stale") and read["way"] in ("get", "get -r", "python", "ls"):
-            # A listing is not refused for a doubt that is about one of its files.
-            lines = [line for line in lines if ACCEPTED.search(line) or read["way"] == "ls" and LASTING.search(line)]
+        is_whole = read["code"] == 0 and not read.get("stale") and read["way"] in ("get", "get -r", "python", "ls")
+        lines = excuses(read["said"], "pinned" in read, is_whole, read["way"] == "ls")
         is_of_another = lambda line: (
             (MARK in line and name not in line)
             or (of := re.search(r"objects? of (\S+) ", line))
@@ -306,9 +315,8 @@ class Judge:
         recent = lambda whom, kinds: any(
             f["kind"] in kinds and f["t0"] < read["t0"] < f["t1"] + 15 for who in whom for f in self.faults[who]
         )
-        ids += " P29" * recent([station, read["who"]], ["clock"]) + " B15" * recent(
-            self.faults.keys(), ["wipe", "rollback"]
-        )
+        ids += " P29" * recent([station, read["who"]], ["clock"])
+        ids += " B15" * any(f["t0"] < read["t0"] < f["t1"] + 15 for f in self.lost_disks)
         ids += " P38 P13" * (station == "twin" and "twin-copy" in self.roles) + " P61" * (
             is_watched and recent([station], ["wipe", "rollback"])
         )
@@ -399,6 +407,7 @@ class Judge:
                 self.answer(name, got and {"size": got[0], "sha": got[1]}, strict, ids)
             if read["code"] == 0:
                 self.rows_once(read)
+            self.set_aside(read)
             if is_rescue and read["damage"]:
                 self.check("P47 P108", read["code"] in (0, 3), "a damaged folder is not read at all", read)
             elif "pinned" in read:
@@ -419,6 +428,20 @@ class Judge:
             elif self.is_calm(read) and not is_rescue:
                 is_told = read["code"] == 3 and is_doubt_founded(self, read)
                 self.check(f"{ids} P94", read["code"] == 0 or is_told, "no whole answer from a healed mesh", read)
+
+    def set_aside(self, read):
+        """A copy in `.suspect/` has its name and a time. It must be what the stolen gateway saved under that name.
+
+        That must have come after the last write that was trusted, unless not even that one is.
+        """
+        thefts = [it for it in self.of["hide"] if it["way"] == "remove" and it["t0"] <= read["t1"]]
+        for name, (size, hash) in read.get("aside", {}).items():
+            found = [w for w, _ in self.matches(name.rpartition(".")[0], {"size": size, "sha": hash}, read)]
+            is_suspect = any(
+                w["who"] == "stolen" and (it["after"] in it["ids"] or w["t0"] > self.by_id[it["after"]]["t0"])
+                for w, it in product(found, thefts)
+            )
+            self.check("P42 P82", is_suspect, "a copy is set aside that is not a suspect version", read, name=name)
 
     def piece(self, name, read):
         """Says whether a rescue wrote this as a stretch of a damaged file. If so, it must be that stretch."""
@@ -524,7 +547,7 @@ class Judge:
     def saves(self):
         for w in self.of["write"]:
             if (
-                w["way"] != "watch"
+                w["way"] not in ("watch", "trial")
                 and not w.get("wait")
                 and not self.struck(w["who"], w["t0"] - 10, w["t1"], HARMLESS[: 2 if w["way"] == "s3" else 9])
             ):
@@ -721,7 +744,7 @@ class Judge:
                 if role == "gateway":
                     self.check(
                         "P112",
-                        s["threads"] <= 4 + (s["who"] in ("logger1", "logger2", "deleter")),
+                        s["threads"] <= 4 + (s["who"] in ("logger1", "logger2", "logger3", "deleter")),
                         "a gateway has more than four threads, and one to pack what it watches",
                         {"who": s["who"], "t0": s["t0"], "threads": s["threads"]},
                     )
@@ -932,6 +955,8 @@ class Judge:
             check()
         receipts(self)
         refusals(self)
+        storms(self)
+        formats(self)
         ending(self)
         return self
 
@@ -952,6 +977,7 @@ def report(records, show=1, width=1500, tally=None):
             f"== {path}: {len(judge.of['write'])} writes, "
             f"{len(judge.of['read'] + judge.of['list'] + judge.of['folder'])} reads, {len(judge.of['fault'])} faults, "
             f"{len(judge.breaches)} breaches"
+            + figures(judge)
             + "".join(f"; {count} of the known issue {id}" for id, count in judge.passed_over.items())
             + "; DID NOT FINISH" * ("done" not in judge.phases)
             + f"; {len(judge.of['harness'])} errors of the recorder" * bool(judge.of["harness"])

@@ -4,8 +4,8 @@ from collections import defaultdict
 
 from .evidence import Event, Evidence, could_rot, is_written_in, last_disks, survivors
 
-# No fault reaches this logger's own files, and it renames neither of these.
-_STEADY_LOGGER, _STEADY_FILES = "logger1/", ("-grows.csv", "-rewritten.csv")
+# No fault reaches these loggers' own files, and they rename neither of these.
+_STEADY_LOGGER, _STEADY_FILES = ("logger1/", "logger3/"), ("-grows.csv", "-rewritten.csv")
 
 
 def confirm_writes(evidence: Evidence) -> None:

@@ -4,7 +4,7 @@ import re
 from math import inf
 
 from .evidence import KEY, Event, Evidence
-from .weather import SLOWEST_BYTES_PER_S, STALL_S, Weather, has_run_out_of_time
+from .weather import RECOVERY_S, SLOWEST_BYTES_PER_S, STALL_S, Weather, has_run_out_of_time
 
 _ROTS = "card-rot", "any-rot", "glitch"
 _OTHER_DISKS = {"twin": "twin-copy", "stolen": "heir"}
@@ -13,7 +13,7 @@ _OTHER_DISKS = {"twin": "twin-copy", "stolen": "heir"}
 def refusals(evidence: Evidence) -> None:
     archives = [who for who, role in evidence.roles.items() if role == "archive"]
     weather = Weather(evidence.of["fault"], archives, list(evidence.of["mesh"][0]["roles"].values()).count("archive"))
-    for read in evidence.of["read"] + evidence.of["list"] + evidence.of["folder"]:
+    for read in evidence.of["read"] + evidence.of["list"] + evidence.of["folder"] + evidence.of["table"]:
         if read["way"] != "recover read" and weather.has_quorum(read):
             _read(evidence, weather, read)
     waits = [it for it in evidence.of["confirm"] if it["way"] == "sync"]
@@ -24,7 +24,7 @@ def refusals(evidence: Evidence) -> None:
         evidence.check("P3 P4 P14", not is_refused, "a wait is refused beside a quorum", wait)
     for spell in weather.fruitless(waits):
         is_owed = (it for it in evidence.by_id.values() if _may_wait_for(evidence, spell, it))
-        evidence.check("P6 P14", _is_prompt(spell, sum(it["size"] for it in is_owed)), "waits stand still", spell)
+        evidence.check("P6 P14", is_prompt(spell, sum(it["size"] for it in is_owed)), "waits stand still", spell)
 
 
 def is_doubt_founded(evidence: Evidence, read: Event) -> bool:
@@ -36,6 +36,7 @@ def is_doubt_founded(evidence: Evidence, read: Event) -> bool:
 
 def _read(evidence: Evidence, weather: Weather, read: Event) -> None:
     said = read["said"] + read.get("error", "")
+    has_a_holder = weather.has_a_holder(read) or _is_in_the_storm(evidence, read)
     is_answered = read["code"] in (0, 416) or read.get("absent") or "no name matches" in said
     has_cause = (
         is_answered
@@ -43,12 +44,28 @@ def _read(evidence: Evidence, weather: Weather, read: Event) -> None:
         or (read.get("id") and evidence.by_id[read["id"]]["announced"] > read["t0"])
         # The recorder's S3 client does not share its laptop's wrong clock.
         or ("TimeTooSkewed" in said and any(it["kind"] == "clock" for it in evidence.faults[read["who"]]))
-        or (not weather.has_a_holder(read) and "too few for a certain read" not in said)
+        or _awaits_its_node(evidence, read)
+        or (not has_a_holder and "too few for a certain read" not in said)
     )
     evidence.check("P34 P14", has_cause, "a read is refused beside a quorum", read)
-    if read["k"] == "read" and weather.has_a_holder(read):
+    if read["k"] == "read" and has_a_holder:
         size = max((write["size"] for write in evidence.writes[read["name"]]), default=0)
-        evidence.check("P14 P113", _is_prompt(read, size), "a read stands still", read)
+        evidence.check("P14 P113", is_prompt(read, size), "a read stands still", read)
+
+
+def _is_in_the_storm(evidence: Evidence, read: Event) -> bool:
+    """The mesh had healed before it, so each object has more copies than there are dark archives, or may have."""
+    storms = (it for it in evidence.of["storm"] if it["t0"] <= read["t0"] and read["t1"] <= it["t1"])
+    return any(len(it["dark"]) < (evidence.copies or inf) for it in storms)
+
+
+def _awaits_its_node(evidence: Evidence, read: Event) -> bool:
+    """INTERFACE.md: `run` waits for the commands that have its folder. Its time to start counts from their end."""
+    return "Could not connect" in read["said"] and any(
+        it["who"] == read["who"] and it["launched"] <= read["t1"] and read["t0"] <= it["t1"] + RECOVERY_S
+        for it in evidence.of["awaited"]
+        if it["t0"] <= it["launched"] + RECOVERY_S
+    )
 
 
 def _has_cause(evidence: Evidence, line: str, name: str, read: Event) -> bool:
@@ -99,5 +116,5 @@ def _may_wait_for(evidence: Evidence, spell: Event, write: Event) -> bool:
     return bool(write["t0"] < spell["t1"] and (is_unsent or evidence.roles.get(spell["who"]) == "archive"))
 
 
-def _is_prompt(request: Event, size: int) -> bool:
+def is_prompt(request: Event, size: int) -> bool:
     return bool(request["t1"] - request["t0"] < STALL_S + size / SLOWEST_BYTES_PER_S)

@@ -14,7 +14,6 @@ import tempfile
 import threading
 import time
 import traceback
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager, nullcontext, suppress
 from pathlib import Path
 
@@ -22,10 +21,10 @@ from ..fleet.disks import sh, spoil
 from ..fleet.links import Line
 from ..fleet.packets import PacketLinks
 from ..fleet.streams import StreamLinks
-from . import REPOSITORY
+from . import REPOSITORY, office, storm
 from .clients import Clients, alerts_in
 from .content import MARK
-from .fleet import Fleet, Machine, Record, spawn
+from .fleet import Fleet, Machine, Record, each, spawn
 from .judge import report
 from .liar import Liar
 
@@ -34,6 +33,8 @@ FAULTS = """kill restart pause cut partition power clock wipe rollback rot hollo
 STORIES = "theft restate clone retract first-release retire refill rivals".split()
 # Each of these has dice of its own, so that adding one leaves a seed's other choices as they were.
 EXTRAS = "liar two-thefts wrong-clocks starve throttle split crowd backlog".split()
+# Every run has these, unless it is mild.
+ALWAYS = "tables pictures office storm".split()
 MILD = set("kill restart pause cut partition power wipe rollback rot theft two-thefts split backlog".split())
 # With --packets. Gateways take the radios in turn, and those that send much have the first.
 RADIOS = [Line(2_000, 4_000, 100, 0.002), Line(1_000, 2_000, 200, 0.01), Line(256, 1_000, 600, 0.03)]
@@ -41,11 +42,6 @@ SERVER, LOPSIDED, THIN, LAPTOP = Line(), Line(2_000, 100_000), Line(20_000, 20_0
 # Heartbeats expire within 30 s. The rest allows for the node's next look at its clock.
 NOTICE_S = 32
 ROTS = {"card-rot", "any-rot", "bad-sector"}
-
-
-def each(work, items, at_once=32):
-    with ThreadPoolExecutor(at_once) as pool:
-        return list(pool.map(work, list(items)))
 
 
 class Run:
@@ -61,7 +57,7 @@ class Run:
         # Each seed leaves some things out, so that the rest meet more often.
         drawn = {kind for kind in FAULTS + STORIES if self.dice.random() < 0.7} | {"kill"}
         drawn |= {kind for kind in EXTRAS if random.Random(f"{options.seed} has a {kind}").random() < 0.5}
-        drawn = MILD if options.mild else drawn
+        drawn = MILD if options.mild else drawn | set(ALWAYS)
         self.on = (set(options.only.split(",")) if options.only else drawn) - set(options.without.split(","))
         self.on -= {"power"} if os.geteuid() else set()
         # The first release cannot join together with an archive that declares its room.
@@ -72,6 +68,9 @@ class Run:
         # The machines whose disks lose nothing any more that was synced.
         self.spared = set()
         self.on -= {"outage"} if "ambush" in self.on else set()
+        if options.dark:  # These two stories choose for themselves which archives are dark.
+            self.on = self.on - {"outage", "ambush"} | {"dark"}
+            self.most_down = options.archives // 3 + max(1, options.archives // 10)
 
     def build(self):
         fleet, dice, power = self.fleet, self.dice, "power" in self.on
@@ -124,6 +123,9 @@ class Run:
             "logger2": watch("logger2", disk_budget="50kB"),
             "deleter": watch("deleter", watch_delete=True, watch_finished_after="3s"),
         } | {f"more{i}": {} for i in range(self.options.gateways - 13)}
+        if "tables" in self.on:
+            kinds["logger3"] = kinds["logger1"] | {"watch": str(fleet.root / "logger3.logger")}
+        kinds |= {name: {} for name in ["camera"] * ("pictures" in self.on) + [*office.TRIALS] * ("office" in self.on)}
         gateways = [
             Machine(
                 fleet,
@@ -140,7 +142,7 @@ class Run:
             if "s3" not in m.config:  # S3 refuses a request whose signature has another time.
                 m.shim.set_clock(wrong_offset_s(luck))
         self.m["logger2"].config["watch"] = str(self.m["logger2"].dir.with_name("logger"))  # On the gateway's own card.
-        for name in ("logger1", "logger2", "deleter"):
+        for name in {"logger1", "logger2", "logger3", "deleter"} & set(self.m):
             os.mkdir(self.m[name].config["watch"])
         self.record.add(
             "mesh",
@@ -173,6 +175,8 @@ class Run:
         each(lambda m: m.call("sync", "--timeout", "60s", must=True), [ada, ben, cara, dan, *others])
         self.do.put(self.m["plain"], dice, wait=True)
         self.do.put(self.m["late"], random.Random(self.options.seed), wait=False)  # It has this to keep from a thief.
+        if "office" in self.on:
+            office.prepare(self)
         dan.call("ls")
         each(self.do.s3, [ada, cara, self.m["bucket"]])
         dan.copy_to(fleet.root / "loot")
@@ -247,6 +251,15 @@ class Run:
             self.client(m.name, 5, do.refill)
         if "retract" in self.on:
             self.client("ada", 2, do.retract)
+        if "tables" in self.on:
+            self.writer("logger3", do.logger(self.m["logger3"], is_dated=True), 0.3)
+            self.client("logger3", 8, do.put_copy)
+            for name in ("ada", "ben", "cara"):
+                self.client(name, 2, do.table)
+        if "pictures" in self.on:
+            self.writer("camera", do.put_picture, 3)
+        for name in office.TRIALS if "office" in self.on else []:
+            self.writer(name, pause=1)
 
     def train(self, m, dice):
         with self.fault(m, "train"):
@@ -455,13 +468,13 @@ class Run:
             thread.join()
 
     def gateways(self):
-        at_work = self.writers - self.retired
+        at_work = self.writers - self.retired - set(office.TRIALS)
         return [m for m in list(self.m.values()) if m.role == "gateway" and m.process and m.name in at_work]
 
-    def later(self, share, work, needs=None):
+    def later(self, share, work, needs=None, *first):
         def wait():
             time.sleep(share * self.options.seconds)
-            self.guarded(work, random.Random(f"{self.options.seed} {work.__name__}"))
+            self.guarded(work, *first, random.Random(f"{self.options.seed} {work.__name__}"))
 
         if needs is None or needs in self.on:
             self.threads.append(spawn(wait))
@@ -579,8 +592,9 @@ class Run:
             self.do.sync(ben)
             self.do.refill(new, dice)
             self.client("a7", 1.5, self.do.status)
+            flags = self.will_of(old) if "office" in self.on else []
             while not self.over.is_set():
-                if (answer := ben.call("remove", old.name, "--yes")).code == 0:
+                if (answer := ben.call("remove", old.name, "--yes", *flags)).code == 0:
                     break
                 self.record.add("admin", who="ben", what="retire", **answer.facts)
                 time.sleep(2)
@@ -594,6 +608,14 @@ class Run:
             with self.fault(old, "retired"):
                 old.runs = False
                 old.stop()
+
+    def will_of(self, archive):
+        """The flags with which `remove` hands its seat to a7. It can name an heir only once it has heard of that."""
+        while not self.over.wait(1):
+            if (answer := archive.call("retire", "--heir", "a7")).code == 0:
+                (self.fleet.root / "will").write_bytes(answer.out)
+                return ["--not-stolen", "--will", self.fleet.root / "will"]
+        return []
 
     def refill(self, dice):
         """An archive loses its disk, and is paused, cut off or killed while it refills over a thin line."""
@@ -758,7 +780,9 @@ class Run:
                 rates = [30e3, 100e3] if m.role == "gateway" and m.name not in ("large", "bucket") else [1e6, 3e6]
                 delays = [0, 0.02, 0.06] + [0.15] * (m.role == "gateway")
                 self.fleet.set_slow(m.name, (self.dice.choice(rates), self.dice.choice(delays)))
+        darkening = self.later(0, storm.keep_a_third_dark, "dark", self)
         self.load()
+        self.later(0.15, office.roll_out, "office", self)
         luck = self.dice.uniform
         self.later(luck(0.1, 0.4), self.theft, "theft")
         self.later(luck(0.3, 0.9), self.restate, "restate")
@@ -778,7 +802,7 @@ class Run:
         time.sleep(self.options.seconds)
         self.over.set()
         striking.join()
-        for story in filter(None, [retiring, refilling, lying]):
+        for story in filter(None, [darkening, retiring, refilling, lying]):
             story.join()
         while self.is_split:
             time.sleep(0.1)
@@ -912,18 +936,23 @@ class Run:
             with self.fault(m["twin"], "restart"), m["twin"].switched_off(signal.SIGTERM):
                 pass
         self.record.add("phase", phase="healed")
-        for laptop in ("ada", "ben", "cara"):
-            do.mirror(m[laptop], dice, "")
+        each(lambda laptop: do.mirror(m[laptop], dice, ""), ["ada", "ben", "cara"])
         for laptop in (m["ada"], m["cara"]):
             do.ls(laptop, dice, "", "--objects", below_three=do.status(laptop)["objects"]["below_three"])
-        for machine in members:
+
+        def write_off(machine):
             codes = {alert["code"] for alert in do.status(machine).get("alerts", [])}
             if codes & {"below_three", "saved_lost", "cloned", "sent_whole"} or machine.role == "analyst" and ROTS & self.on:
                 self.record.add("note", who=machine.name, what="write-off", **machine.call("write-off", "--yes").facts)
+
+        each(write_off, members, at_once=1 + len(members) // 50)
         self.await_calm(members, 120, "written off")
-        for machine in members:
+
+        def note_members(machine):
             present = [line["name"] for line in machine.call("members", "--json").lines() if not line["removed"]]
             self.record.add("members", who=machine.name, present=present)
+
+        each(note_members, members)
         self.members = members
         self.record.add("links")
 
@@ -978,6 +1007,8 @@ class Run:
         do, m, dice, root = self.do, self.m, self.dice, self.fleet.root
         if self.options.copies:
             self.refill_a_share()
+        if "storm" in self.on:
+            storm.storm(self)
         self.read_in_the_dark()
         self.record.add("phase", phase="final")
         self.fleet.enrol(m["ada"], [eve := Machine(self.fleet, "eve", "analyst")])  # Admitted after the erasure.
@@ -987,13 +1018,18 @@ class Run:
         time.sleep(3)
         for archive in self.archives[:2]:
             do.ls(archive, dice, "", "--objects", occasion="last")
-        for laptop in ("ada", "ben", "cara", "eve", *(reader.name for reader in self.readers)):
+
+        def read_everything(laptop):
             do.ls(m[laptop], dice, "", "--objects", occasion="last")
             do.ls(m[laptop], dice, "", "--versions")
             do.mirror(m[laptop], dice, "", fresh=laptop == "eve")
             # A doubt about one file makes that exit 3, and the others' bytes must still be judged.
             do.mirror(m[laptop], dice, "", fresh=laptop == "eve", flags=["--stale"])
             shutil.rmtree(root / f"{laptop}.kept", ignore_errors=True)
+            for _ in range(3 * ("tables" in self.on)):
+                do.table(m[laptop], random.Random(f"{self.options.seed} {laptop} {next(do.counter)}"))
+
+        each(read_everything, ["ada", "ben", "cara", "eve", *(reader.name for reader in self.readers)])
         for step in [do.s3_read] * 60 + [do.get] * 60 + [do.python] * 10:
             with (laptop := m[dice.choice(["ada", "cara"])]).inside():
                 step(laptop, dice)

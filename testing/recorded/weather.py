@@ -40,6 +40,7 @@ class Weather:
 
     def _most_dark(self, request: Event) -> int:
         faults = [it for it in self._faults if it["t0"] <= request["t1"] and request["t0"] <= it["t1"] + RECOVERY_S]
+        faults = [it for it in faults if self._hidden_by(it, request["who"])]
 
         def dark_at(moment: float) -> set[str]:
             standing = (it for it in faults if it["t0"] <= moment <= it["t1"] + RECOVERY_S)
