@@ -13,8 +13,6 @@ def storms(evidence: Evidence) -> None:
                 evidence.check("P34 P161", is_told, "a read is not certain after the storm", read)
     for event in evidence.of["diagnosis"]:
         is_true = event["code"] == 0 and event["told"] == event["true"]
-        is_fast = "over a week ahead" in event["said"] and event["ahead_s"] > 7 * 86400
-        is_true = is_true or (is_fast and evidence.known("last2"))
         evidence.check("P139", is_true, "a diagnosis does not come, or is of another node", event)
     for event in evidence.of["heir"]:
         evidence.check("P140", event["has"] == event["ordered"], "a replacement lacks its station's order", event)
