@@ -51,6 +51,9 @@ class Forger:
         yield "P34", self.like("rows", is_of_station, code=3, said="level.csv has a gap")
         yield "a healed mesh answers", self.like("get", is_of_station, code=3)
         yield "P20 a warning", self.like("get", is_of_station, said="! It may have rows that another has.")
+        waited = {"who": "cat", "name": f"{STATION}/x", "sha": "0", "said": "! Waiting for another command to finish."}
+        yield "P20 a warning", self.later("get", **waited)
+        yield "P20 a warning", [it.copy() for it in self.later("get", 60, **waited) * 2]
         yield "P20 nothing replicated", self.like("get", is_of_station, said="1 object is lost: three archives had it")
         yield "P59", [rows | {"files": {"level.csv": "half a ro"}}]
         yield "P58", [rows | {"files": rows["files"] | {"copy": max(rows["files"].values(), key=len)}}]

@@ -118,6 +118,7 @@ class Judge:
         if read["t0"] > self.healed:
             self.check("a healed mesh answers", read["code"] == 0, read)
         if read["code"] == 0:
+            said = [line for line in said if not self.has_had_to_wait(line, read)]
             self.check("P20 a warning has a cause", all(self.has_cause(line, read, station) for line in said), read)
         elif read["code"] == 1 and re.search("not found|no name matches", read["said"]):
             is_due = {
@@ -131,6 +132,16 @@ class Judge:
             self.check(
                 "P34 a read beside a quorum is not refused, and does not stand still", is_away or is_doubted, read
             )
+
+    def has_had_to_wait(self, line: str, read: Entry) -> bool:
+        """On a laptop that runs no node, a read says so if another has the folder. It must still not stand still."""
+        others = (it for kind in ("get", "rows", "tail", "query") for it in self.by(kind, read["who"]))
+        return (
+            "Waiting for another command" in line
+            and not self.by("start", read["who"])
+            and read["t1"] - read["t0"] < STALL_S
+            and any(it is not read and it["t0"] < read["t1"] and read["t0"] < it["t1"] for it in others)
+        )
 
     def has_cause(self, line: str, read: Entry, station: str) -> bool:
         written = sum(row["t0"] < read["t1"] for row in self.by("row", station))
