@@ -60,8 +60,8 @@ pub(crate) struct Claimant {
     overlaps: BTreeMap<MachineId, Overlaps>,
     /// Where it has found its runs to have other objects than other archives' runs.
     divergences: BTreeMap<MachineId, Vec<Divergence>>,
-    /// Batches that it has shown to lie on the runs in `list`.
-    pub shown: BTreeSet<BatchId>,
+    /// Batches that it has shown to lie on the runs in `list`, each with its run's start and base. Those stay as the run grows.
+    shown: BTreeSet<(BatchId, u64, Option<BatchId>)>,
     pub is_live: bool,
     live_until: Now,
     /// When its last heartbeat was asked for.
@@ -381,8 +381,12 @@ impl Claims {
         self.note_changed(archive, told.unwrap_or_default().into_keys());
     }
 
-    pub fn note_shown(&mut self, archive: MachineId, batch: BatchId) {
-        self.holders.entry(archive).and_modify(|holder| _ = holder.shown.insert(batch));
+    pub fn note_shown(&mut self, archive: MachineId, batch: BatchId, on: &Run) {
+        self.holders.entry(archive).and_modify(|holder| _ = holder.shown.insert((batch, on.start, on.base)));
+    }
+
+    pub fn has_shown(&self, archive: MachineId, batch: BatchId, on: &Run) -> bool {
+        self.get(archive).is_some_and(|holder| holder.shown.contains(&(batch, on.start, on.base)))
     }
 
     /// Adds another's word for a dark archive's runs to what we know. Each may have heard of a different part.

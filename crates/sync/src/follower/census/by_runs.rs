@@ -227,8 +227,9 @@ impl Snapshot<'_> {
                     continue;
                 }
                 let over = theirs.iter().copied().filter(|it| it.positions().contains(&(run.end - 1)));
-                let is_shown = self.claims.get(archive).is_some_and(|it| it.shown.contains(&run.tip));
-                let holding = over.clone().filter(|it| is_shown || it.tip == run.tip);
+                let holding = over
+                    .clone()
+                    .filter(|it| it.tip == run.tip || self.claims.has_shown(archive, run.tip, it));
                 match holding.max_by_key(|it| (it.tip == run.tip, it.start)) {
                     Some(copy) => copies.push(copy),
                     None => candidates.extend(over.map(|it| (archive, it))),
