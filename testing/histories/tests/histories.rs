@@ -445,3 +445,19 @@ fn a_recording_is_compared_with_another_cards_copy_of_a_successor_that_has_a_gap
 fn the_branch_that_another_card_of_its_era_gave_a_log_is_listed() {
     assert_pass_with_vouching(&["--rows"], &[110_100_218]);
 }
+
+#[test]
+fn a_recording_is_compared_with_what_began_as_its_successor_was_folded() {
+    assert_pass_with_vouching(&["--rows"], &[110_100_428]);
+}
+
+#[test]
+fn an_old_copy_that_has_grown_is_compared_whatever_its_name() {
+    assert_pass_with_vouching(&["--rows"], &[110_101_145]);
+    assert_pass_with_vouching(&["--rows", "--spool"], &[110_301_639]);
+}
+
+#[test]
+fn a_rival_stays_one_if_only_a_third_disk_has_its_file_under_another_name() {
+    assert_pass_with_vouching(&[], &[131_000_573]);
+}

@@ -114,7 +114,7 @@ class Places:
             return False
         end = self._follow(other)
         if end.label.name != other.label.name:
-            return True
+            return any(self._is.is_on_disk_of(*it) for it in [(other, end), (end, latest), (latest, end)])
         is_aside, shown = self._place(end) not in (None, end.label.name), self.shown_end(end)
         start = other.label.part.offset
         before = (it for it in self._parts[file_of(other)] if it.label.part.offset < it.end() == start)

@@ -121,9 +121,13 @@ impl Layout {
             // Nor does a clock prove that it was earlier. Where the frontier does not, the watcher vouches for its file.
             let is_outlived = |era| ours.details.is_surely_after(era, theirs.position());
             seems_later |= is_shorter && !theirs.era().is_none_or(is_outlived);
-            let (end, place) = files.follow(theirs)?;
+            let (end, place) = files.follow(theirs.clone())?;
+            // A third disk that has the file elsewhere may never have had it here, and so may have another under this name.
+            let is_a_move = files.is_on_disk_of(&theirs, &end)?
+                || files.is_on_disk_of(&end, &ours)?
+                || files.is_on_disk_of(&ours, &end)?;
             match place.name(&end) {
-                _ if end.key.name != name => Ok(Some(None)),
+                _ if end.key.name != name => Ok(is_a_move.then_some(None)),
                 Some(aside) if aside != name && !seems_later => {
                     let choice = resolve(&aside, Which::Latest, snapshot, visibility)?.found();
                     Ok(choice.map(|it| it.compared()).transpose()?.flatten().map(Some))

@@ -47,7 +47,7 @@ impl Compared {
             let files = Files { snapshot, visibility };
             let with_side = |it: Neighbour| {
                 let least = file.side.size.saturating_add(HEAD_BYTES);
-                let compared_bytes = if it.tie == Tie::FoundAgain {
+                let compared_bytes = if it.tie.is_by_its_head() {
                     HEAD_BYTES
                 } else {
                     files.first_length(&it.end)?.max(least)
@@ -137,7 +137,7 @@ impl Compared {
         if theirs.len() > 2 * BLOCKS_AT_AN_END {
             theirs.drain(BLOCKS_AT_AN_END..theirs.len() - BLOCKS_AT_AN_END);
         }
-        for ours in if *tie == Tie::FoundAgain { &own.head } else { &own.whole } {
+        for ours in if tie.is_by_its_head() { &own.head } else { &own.whole } {
             for block in &theirs {
                 shared =
                     shared.max(block.verdict_on((&ours.key, ours.rows(evidence)), evidence).await?.shared);
@@ -147,7 +147,7 @@ impl Compared {
             }
         }
         // Gauges that begin their files together may well have the same undated rows. Only a move also keeps the time.
-        if *tie == Tie::SameLook && !self.side.is_unique(evidence).await? {
+        if tie.may_be_chance() && !self.side.is_unique(evidence).await? {
             let was_moved = shared != Shared::Nothing && self.side.goes_on_as(side, *tie, evidence).await;
             return Some(if was_moved { shared } else { Shared::Nothing });
         }
@@ -185,7 +185,7 @@ impl Compared {
         let has_grown = is_its_start && side.size > self.side.size;
         Some(if has_grown || self.side.goes_on_as(side, *tie, evidence).await {
             Shared::Dated
-        } else if *tie == Tie::SameLook {
+        } else if tie.may_be_chance() {
             Shared::Nothing
         } else {
             shared

@@ -44,6 +44,8 @@ pub(crate) enum Tie {
     SameLook,
     /// A disk that did not know of the earlier file found it, with a time or a name that fits.
     FoundAgain,
+    /// A later disk found it, and it was written since. It may be an old copy that a logger has gone on with.
+    Stranger,
     /// Another disk saved it under the name. It ranks lower, but an old card may have signed its backlog in a new era.
     Unordered,
 }
@@ -52,6 +54,16 @@ impl Tie {
     /// Whether it took the earlier file's place.
     pub fn is_of_a_taker(self) -> bool {
         matches!(self, Self::OfAnotherDisk | Self::NextUnknown | Self::Next)
+    }
+
+    /// Whether only the first rows of the two are compared.
+    pub fn is_by_its_head(self) -> bool {
+        matches!(self, Self::FoundAgain | Self::Stranger)
+    }
+
+    /// Whether it is most likely another gauge's, so that equal undated rows show nothing.
+    pub fn may_be_chance(self) -> bool {
+        matches!(self, Self::SameLook | Self::Stranger)
     }
 }
 
@@ -71,12 +83,16 @@ impl Files<'_> {
         let next = if is_aside { self.successor(end)?.map(|(next, _)| next) } else { None };
         if let Some(next) = &next {
             found.extend(self.begun_beside(end, next)?.into_iter().map(|it| (it, Tie::SameLook)));
+            // One that took its place and is folded warns of nothing, and may have been moved unseen with its rows.
+            let (taker, place) = self.follow(self.end_under_its_name(next.clone())?)?;
+            if let (Place::Overwritten, Some((next, _))) = (place, self.successor(&taker)?) {
+                found.extend(self.begun_beside(&taker, &next)?.into_iter().map(|it| (it, Tie::SameLook)));
+            }
         }
         if end.part_end() > Some(0) {
             // What old labels alone have left stays listed as it was.
-            let again =
-                self.found_again(end, next.as_ref())?.into_iter().filter(|it| is_aside || !is_old(it));
-            found.extend(again.map(|it| (it, Tie::FoundAgain)));
+            let again = self.found_again(end, next.as_ref())?.into_iter();
+            found.extend(again.filter(|(it, _)| is_aside || !is_old(it)));
         }
         if is_aside && end.part_end() > Some(0) {
             found.extend(self.unordered_below(end)?.into_iter().map(|it| (it, Tie::Unordered)));
@@ -121,8 +137,11 @@ impl Files<'_> {
         let mut found = Vec::new();
         for span in self.snapshot.spans_begun_near(station_of(end), next, MAX_FOUND)? {
             let start = self.first_in(&span)?.filter(|it| {
-                it.details.part.is_some_and(|part| part.offset == 0)
-                    && it.details.saved_ns().abs_diff(next.details.saved_ns()) <= ONE_LOOK_NS
+                let Some(part) = it.details.part.filter(|part| part.offset == 0) else { return false };
+                // What came while its gateway was off is found at the start, whatever the clock then does.
+                let is_of_its_life = it.dot.zip(next.dot).is_some_and(|(one, other)| one.life == other.life);
+                part.displaces == Some(Displaces::Unknown) && is_of_its_life
+                    || it.details.saved_ns().abs_diff(next.details.saved_ns()) <= ONE_LOOK_NS
             });
             if start.map_or(Ok(false), |it| self.is_later(&it, end))? {
                 found.extend(self.last_in(&span)?);
@@ -135,11 +154,13 @@ impl Files<'_> {
     ///
     /// A move keeps a file's time and size. But one that was still being written may have grown first, and an old copy
     /// has one of its names, or a time at which it was growing. `next` has taken its name, if any has.
-    fn found_again(&self, end: &Object, next: Option<&Object>) -> Result<Vec<Object>> {
+    fn found_again(&self, end: &Object, next: Option<&Object>) -> Result<Vec<(Object, Tie)>> {
         let (station, own_rank, last_ns) = (station_of(end), end.key.rank.of_span(), end.details.time_ns);
         let mut times = vec![Written::Just(last_ns, end.part_end().unwrap_or_default())];
         let mut found = self.begun_in(end, own_rank, &times)?;
-        if self.was_live(end)? || next.map_or(Ok(false), |it| self.is_on_disk_of(end, it).map(|it| !it))? {
+        let may_have_grown =
+            self.was_live(end)? || next.map_or(Ok(false), |it| self.is_on_disk_of(end, it).map(|it| !it))?;
+        if may_have_grown {
             times.extend([Written::Between(last_ns, u64::MAX), Written::Before(last_ns)]);
         } else if let Some(start) = self.start_of(end)?.filter(|it| it.details.time_ns < last_ns) {
             times.push(Written::Between(start.details.time_ns, last_ns));
@@ -148,8 +169,17 @@ impl Files<'_> {
             found.extend(self.begun_in(end, own_rank, &times[1..])?);
         }
         let (mut rank, names, mut unseen) = (own_rank, self.spans_of_its_rows(end)?, Vec::new());
+        let mut strangers = Vec::new();
         while let Some(later) = self.snapshot.next_rank_with_files(station, rank)? {
             found.extend(self.begun_in(end, later, &times)?);
+            for other in
+                self.begun_in(end, later, &[Written::Between(last_ns.saturating_add(1), u64::MAX)])?
+            {
+                let start = self.start_of(&other)?.filter(|it| it.key.rank.of_span() == later);
+                let word = start.and_then(|it| it.details.part?.displaces);
+                let is_a_stranger = word.is_some_and(|it| may_have_grown || it == Displaces::Unknown);
+                strangers.extend(is_a_stranger.then_some((other, Tie::Stranger)));
+            }
             // A disk that is put back does not know that it was, so its first word under a name is doubted whatever it is.
             for span in &names {
                 let first = self.first_above(&span.name, rank.top_of_span())?;
@@ -188,7 +218,7 @@ impl Files<'_> {
         for file in self.unknowns_under_its_names(end)? {
             unseen.extend(self.ends_beside(file, end)?.pop());
         }
-        Ok(unseen)
+        Ok(unseen.into_iter().map(|it| (it, Tie::FoundAgain)).chain(strangers).collect())
     }
 
     /// The first part of another file under this one's name in each lesser era, of those that are not proved to be earlier.
@@ -278,7 +308,7 @@ impl Files<'_> {
         Ok(followers <= LAST_OBJECTS || followers <= LAST_OBJECTS_IF_GROWN && self.had_grown(end)?)
     }
 
-    /// The files of these parts as they are now, each once. Of two files, only the earlier is left out, or warns.
+    /// The files of these parts as they are now, each once unless a later tie says more. Of two files, only the earlier is left out, or warns.
     fn as_neighbours(&self, end: &Object, found: Vec<(Object, Tie)>) -> Result<Vec<Neighbour>> {
         let mut all = Vec::<Neighbour>::new();
         for (part, tie) in found {
@@ -289,7 +319,9 @@ impl Files<'_> {
             }
             let whereabouts = self.whereabouts_of(&last, &place)?;
             if let Some((name, shown)) = whereabouts.names().first().cloned().zip(self.shown_end(&last)?)
-                && all.iter().all(|it| it.end.key.id != shown.key.id)
+                && all
+                    .iter()
+                    .all(|it| it.end.key.id != shown.key.id || it.tie.may_be_chance() && !tie.may_be_chance())
                 && self.has_its_rows_after(&shown, tie, end)?
             {
                 all.push(Neighbour { end: shown, name, whereabouts, tie, was_overwritten });
