@@ -461,3 +461,13 @@ fn an_old_copy_that_has_grown_is_compared_whatever_its_name() {
 fn a_rival_stays_one_if_only_a_third_disk_has_its_file_under_another_name() {
     assert_pass_with_vouching(&[], &[131_000_573]);
 }
+
+#[test]
+fn a_twin_that_is_left_out_for_a_file_raises_no_alarm_there() {
+    assert_pass_with_vouching(&["--rows"], &[140_000_013]);
+}
+
+#[test]
+fn rows_that_were_saved_before_a_kill_stay_listed_though_their_log_is_emptied_as_they_are_saved_again() {
+    assert_pass_with_vouching(&["--rows"], &[140_000_020]);
+}

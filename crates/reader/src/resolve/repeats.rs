@@ -10,14 +10,14 @@ use blindmesh_seal::ObjectId;
 use tokio::sync::OnceCell;
 
 use crate::catalog::labels::Digest;
-use crate::content::comparing::{Retracted, station_of};
+use crate::content::comparing::{Retracted, past_continuations, station_of};
 use crate::content::evidence::{Evidence, Question, SIDE_TIMEOUT, Verdicts, remembered};
 use crate::resolve::conflict::{Conflict, MAX_CONFLICTS};
 use crate::resolve::layout::{Layout, Lookup};
 use crate::resolve::naming::{Files, is_old};
 use crate::resolve::versions::{Cause, Content};
 use crate::resolve::{Choice, Reading, Which, resolve};
-use crate::{Answer, Doubt, Doubts, File, Flaw, Reader, Result, Stat, Version};
+use crate::{Answer, Doubt, Doubts, File, Flaw, Reader, Result, Stat, Version, Whereabouts};
 
 /// Up to this much of both versions is fetched, to compare them.
 const MAX_COMPARED_BYTES: u64 = 16 << 20;
@@ -45,6 +45,15 @@ impl Layout {
     pub(crate) async fn confirmed(&self, all: Doubts, evidence: &impl Evidence) -> Doubts {
         let (mut doubts, mut conflicts) = (Doubts::default(), 0);
         for doubt in all {
+            // A gateway may have named a twin that is left out for this very file.
+            if let Doubt::Conflict(Conflict { other_name: other, cause: Cause::SharedRows, .. })
+            | Doubt::Flaw(_, Flaw::Twin(other, _)) = &doubt
+                && let Ok(found) =
+                    Box::pin(past_continuations(Whereabouts::Listed(other.clone()), evidence)).await
+                && found.names().contains(&self.stat.name)
+            {
+                continue;
+            }
             if let Doubt::Conflict(conflict) = &doubt {
                 let is_told = conflict.cause == Cause::PutBack
                     && doubts

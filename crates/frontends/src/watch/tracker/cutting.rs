@@ -340,6 +340,7 @@ impl Tracker {
     /// Notes a piece before it is saved. After a crash, a file that lacks it is then known to be another.
     fn offer(&mut self, mut piece: Piece, outline: Option<Outline>) -> Piece {
         let mut is_first_of_its_kind = false;
+        self.offered.push((piece.number, self.cursors.get(piece.number).and_then(|it| it.offered)));
         self.cursors.update(piece.number, |cursor| {
             if piece.to != cursor.saved {
                 let new = random(&mut *self.entropy);
@@ -356,7 +357,6 @@ impl Tracker {
         if is_first_of_its_kind {
             self.cursors.sync_soon();
         }
-        self.offered.push(piece.number);
         piece
     }
 }

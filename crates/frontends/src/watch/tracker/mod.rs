@@ -93,8 +93,8 @@ pub struct Tracker {
     held_names: HashMap<NameHash, String>,
     /// Until the first look: the files that the last process saw, and did not save all of.
     left_unsaved: HashSet<Key>,
-    /// The files of which the last scan found pieces.
-    offered: Vec<u64>,
+    /// The files of which the last scan found pieces, each with what a crash had left on offer.
+    offered: Vec<(u64, Option<Offered>)>,
     /// Whether it only gathers. It then lacks the settings by which to judge a new file.
     is_standing_in: bool,
     has_backlog: bool,
@@ -235,8 +235,10 @@ impl Tracker {
             self.note_durable(piece);
         }
         self.note_faults_of_packing();
-        for number in std::mem::take(&mut self.offered) {
-            self.cursors.update(number, |cursor| cursor.offered = None);
+        // A piece that fails now may still have been saved before a crash.
+        for (number, earlier) in std::mem::take(&mut self.offered).into_iter().rev() {
+            self.cursors
+                .update(number, |cursor| cursor.offered = earlier.filter(|it| it.len > cursor.saved.len));
         }
         for found in self.found.values_mut() {
             if matches!(found.to_save, ToSave::Snapshot(_)) && is_saved(&self.cursors, found) {
