@@ -26,7 +26,7 @@ use self::proof::Proof;
 pub(super) use self::queue::Queue;
 use super::cards::{Folder, is_silence};
 use super::cursors::resting::{Key, key_of};
-use super::cursors::{Cursor, Cursors, Fsync, NameHash};
+use super::cursors::{Cursor, Cursors, Fsync, NameHash, Offered};
 use super::files::Listed;
 use super::found::{Found, ToSave};
 use super::handles::Handles;
