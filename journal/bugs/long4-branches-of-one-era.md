@@ -15,7 +15,26 @@ In the first two, an image of a card is put back so soon that it stays in the er
 **The first seed is mended,** with a silent loss of the same kind that we met on real processes. [Each disk's end of a file now has a name](../two-disks-in-one-era.md).
 A first mend only named the branch as a conflict. To count that as enough would have weakened the model, which asks for each row in a listed file or a fold.
 
-**Not fixed** are the other three seeds.
+**The other three** had one cause: no name and no time tied the two files, and each search for [neighbours](../folds-and-shared-rows.md) was a guess at such a tie. Our guesses in the table were right, but for the second.
+There the moved file was found in the same era, by the look that folded the successor, and the model's gateway has a clock that says anything, so no file ever seemed to be of one look.
+
+| Option | Verdict |
+|---|---|
+| One more search for each seed | That is how the others were bred. |
+| Compare every file with every file of a later card | A station of ten thousand files would cost a hundred million verdicts. |
+| Keep a hash of each file's first row in the catalog | It would be exact, but a stolen laptop keeps its catalog, and readings are easy to guess. |
+| **Compare each file with the first 32 that each later card found, and that were written since** | Chosen. It asks no name. Only rows that cannot recur count, so a dry gauge gets no false alarm. A file of an earlier card now costs its reader up to 16 kB of each of those, once. We did not time that. |
+
+A folded successor also passes the search on to the look that folded it, and what one life found at its start counts as one look, whatever the clock says.
+
+**Four more were mended with them.** The first three fail on the release's first build too.
+
+| Seed or script | Fault | Fix |
+|---|---|---|
+| 140000020, `--rows` | A row was in no listed file. A gateway was killed after saving it, offered it again, and the logger emptied the log before it was read. The failed save cleared the cursor's offer, so the empty file went on under the old key. | A failed save leaves the offer that a crash had left. |
+| 140000013, `--rows` | A gateway's note of a twin warned of a file that was left out for the very one that was read. | That warning is dropped. The Python reader still gives it. |
+| 131000573 | A name read as a clone's old backlog in silence. Its rival was passed over as having moved, though only a third disk had it elsewhere. | A move counts only if the disk of one of the two made it. |
+| `last1` | A short undated log that was rotated across a wipe was listed twice in silence. The copy was found both as of one look and as found again, and only the first, weaker, test was made. | Both are made. |
 
 **Also seen, and not traced.** With `--without-clocks --lazy`, four of about a hundred new seeds fail, with and without this mend: 120000037, 120000040, 120000050 and 120000101.
 In two, a lazy listing lacks the warning of a name's fold. In one it gives that warning with another id, and in the last a lazy read tells of a wider gap.
