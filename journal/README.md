@@ -5,6 +5,8 @@ we chose. Pages say so where an option was argued and not measured, and their fi
 were written. The designs that lost are in [experiments/](../experiments/README.md), and what was measured
 before any of this is in [the research](research.md). [The hard bugs](bugs/README.md) have a page each too.
 
+Each page begins with its status: current, replaced by another page, replaced in part, or a record of runs. That speaks of the decision. The names of files and the constants on a current page may have changed since.
+
 ## From a gateway to three archives
 
 | | |
@@ -95,6 +97,7 @@ before any of this is in [the research](research.md). [The hard bugs](bugs/READM
 | | |
 |---|---|
 | [Reconciliation](reconciliation.md) | Finding what a peer has and we lack |
+| [One way to compare sets](one-comparison.md) | Envelopes are compared in parts, as all else is, and why requests are still passed on in four ways |
 | [Spreading](spreading.md) | Getting each batch to the other archives |
 | [Choosing archives](choosing-archives.md) | Measuring a line with padding, and referring gateways to fast ones |
 | [Thin lines](thin-lines.md) | Why home servers collapsed, and one budget for all connections |
@@ -136,6 +139,7 @@ before any of this is in [the research](research.md). [The hard bugs](bugs/READM
 | [Group keys](group-keys.md) | Generations in a grow-only roster, and not MLS |
 | [The roster](roster.md) | Judging each record on its own past, cheaply |
 | [Stubs](stubs.md) | Retirements, and a try at gateways that skip what cannot concern them |
+| [Two floods](closing-what-was-restated.md) | A restatement closes what it has seen, and pasts share their memory |
 | [Room for ten years](turnover.md) | Whole records that weigh what they take, and short forms for the radio |
 | [An attack on retirements and stubs](attack-on-retirements.md) | How the finds were made, and what held |
 | [Administration](administration.md) | What `remove` signs, and how the phrase gets back in |
@@ -201,7 +205,7 @@ before any of this is in [the research](research.md). [The hard bugs](bugs/READM
 | [Random marks](random-marks.md) | A catalog keeps nothing against which a guess can be checked |
 | [By hand](by-hand.md) | Six crates, and why our own few lines stayed |
 | [Limits](limits.md) | Bound what is outstanding and not how often; every limit against its busiest honest user |
-| [Upgrades](upgrades.md) | Stopping a program that looks at no version; serving its gateways |
+| [Upgrades, and going back](upgrades-and-going-back.md) | Stopping a program that looks at no version; serving its gateways |
 
 ## Knowing that it works
 

@@ -54,6 +54,8 @@ pub(super) struct Call {
     first_answer_took: Option<Duration>,
     /// When to look again for go-betweens, which takes long in a large mesh.
     next_detours: Now,
+    /// Until when a read that is certain, and waits only to be thorough, takes no step.
+    rests_until: Now,
     /// Whether a laptop has emptied a full page of its book while this call was open.
     pub has_seen_room_made: bool,
 }
@@ -90,6 +92,7 @@ impl Call {
             cut_at: None,
             first_answer_took: None,
             next_detours: cx.now,
+            rests_until: cx.now,
             has_seen_room_made: false,
         }
     }
@@ -147,6 +150,9 @@ impl Call {
         knowledge: &mut Knowledge,
         learnt: &mut Learnt,
     ) -> Option<Roll> {
+        if !cx.is_due(self.rests_until) {
+            return None;
+        }
         // An archive of a new list may have answered before anything was handed over to it.
         if self.stage != *knowledge.lists.stage() {
             self.stage = knowledge.lists.stage().clone();
@@ -181,10 +187,13 @@ impl Call {
         let mut rest = archives.clone();
         self.rounds.answered().for_each(|(archive, _)| _ = rest.remove(&archive));
         if rest.iter().filter(|&&archive| self.may_yet_answer(cx, view, archive)).count() > 0 {
+            // In a storm a dozen of these are open, and each step looks at every archive.
+            self.rests_until = cx.now + (cx.now - self.began) / 16;
             return None;
         }
         // One that has begun to answer may have named records that have yet to come.
         let is_thorough = !rest.iter().any(|it| self.lines.get(it).is_some_and(Line::has_response));
+        tracing::debug!(is_thorough, ms = (cx.now - self.began).as_millis(), "a read for gateways has ended");
         Some(Roll { is_thorough, ..self.roll(knowledge, certainty, archives) })
     }
 
@@ -203,7 +212,10 @@ impl Call {
             cx.tell(News::CheckArchive(conn));
         }
         let since = if open.is_being_checked() { open.checked_at.min(self.began) } else { self.began };
-        !cx.is_due(since + SILENCE + (6 * open.rtt).min(SILENCE))
+        // The last heartbeat of one that has gone may have been timed in a crowd. A gateway goes by whoever answers, too.
+        let rtt_now = self.first_answer_took.filter(|_| open.heard_at < self.began);
+        let rtt = rtt_now.map_or(open.rtt, |it| it.min(open.rtt));
+        !cx.is_due(since + SILENCE + (6 * rtt).min(SILENCE))
     }
 
     fn take_answers(&mut self, cx: &mut Cx, knowledge: &mut Knowledge, learnt: &mut Learnt) {
@@ -379,4 +391,29 @@ fn parts_for(cx: &Cx, scope: &Scope) -> Parts {
 /// `None` if any signature is false.
 pub(super) fn verify_all(mesh: blindmesh_seal::MeshId, news: Vec<Announcement>) -> Option<Vec<Verified>> {
     news.into_iter().map(|it| it.verify(mesh)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::kit::{ARCHIVES, Kit, id};
+    use crate::quorum::Purpose;
+
+    #[test]
+    fn a_slow_heartbeat_earns_an_archive_more_time_in_a_thorough_read_only_while_it_talks() {
+        let (mut kit, follower, dialler) = (Kit::new(ARCHIVES[0]), Default::default(), Default::default());
+        let view = View { follower: &follower, dialler: &dialler, is_roster_stored: true };
+        let [silent, talking] = [ARCHIVES[1], ARCHIVES[2]].map(|name| kit.connect(name));
+        [silent, talking].into_iter().for_each(|conn| kit.conns.note_rtt(conn, SILENCE / 2));
+        kit.advance(SILENCE);
+        let (who, what) = ((CallId(1), Caller::Inquiry), (Aim::Quorum(Purpose::Read), Scope::All));
+        let mut call = Call::new(&mut kit.cx(), &mut Knowledge::default(), who, what, None);
+        call.first_answer_took = Some(SILENCE / 100);
+        for (hundredths, is_silent_awaited) in [(105, true), (2, false)] {
+            kit.advance(hundredths * SILENCE / 100);
+            kit.conns.get_mut(talking).unwrap().heard_at = kit.now;
+            assert_eq!(call.may_yet_answer(&mut kit.cx(), view, id(ARCHIVES[1])), is_silent_awaited);
+            assert!(call.may_yet_answer(&mut kit.cx(), view, id(ARCHIVES[2])));
+        }
+    }
 }
