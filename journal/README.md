@@ -24,7 +24,7 @@ Each page begins with its status: current, replaced by another page, replaced in
 | [Only a reader's removal starts a rewrap](rewrap-only-for-readers.md) | Who may have had a generation |
 | [A rewrap in year ten](rewrap-in-year-ten.md) | Lists in the index, laptops that share the work, and no key for each month |
 | [Rewraps under shares](rewraps-under-shares.md) | Asking fellow holders, in the place of one tree of all rewraps |
-| [Quick queries](quick-queries.md) | A librarian notes the times of rows, and small files are listed and unpacked side by side |
+| [Quick queries](quick-queries.md) | A librarian notes the times of rows, small files are listed and unpacked side by side, and what a row and a first round cost |
 | [Rows are a query](rows.md) | A parser for loggers' text, a table in bounded memory, and a follower that remembers no row |
 | [Guests](guests.md) | Who seals a station's seeds to a guest, which invitation counts, and what `du` adds up |
 | [A rescue from several folders](rescue-from-several.md) | Merging folders, and saying what none of them has |

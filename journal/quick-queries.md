@@ -65,6 +65,26 @@ We also weighed cutting the table into ranges of time, each merged by its own th
 
 **A wrong guess** was that SQLite's locks were why twelve stations took hardly less time to list side by side than in turn. With those gone, the threads still queued, now for the one heap that all of a node's threads share.
 
+### One heap, or many
+
+| The laptop has | The second query of `queries.py` | Its processor | Processor for a `get` of 700 MB | That read's memory, less the code |
+|---|--:|--:|--:|--:|
+| **One heap** | 0.55 to 0.72 s | 0.8 to 1.6 s | 1.7 to 2.1 s | 20 to 22 MiB |
+| The same, with `glibc.malloc.tcache_count=500` | 0.53 to 0.79 s | 0.7 to 1.0 s | | |
+| A heap for each thread | 0.30 to 0.50 s | 0.45 to 0.53 s | 1.8 to 1.9 s | 25 to 26 MiB |
+| The same, with large blocks from the system, and 2 to 8 MiB of those [used again](../experiments/laptop-heaps.patch) | | 0.41 to 0.54 s | 2.5 to 3.4 s | 21 to 26 MiB |
+
+A heap for each thread halves the query, and would about meet its aim. But a test holds a large read to 25 MiB beside the code, and the way to stay within that costs such a read half as much processor again.
+So one heap stays. An allocator with a cache of small blocks for each thread might have both, and was not tried.
+
+What could be had was fewer visits to that heap. `realloc` always takes its lock, and `format!` did so for each query of the catalog. Half of the listing also went into
+looking for each file's successor, which an object that is alone under its name cannot have. With both gone, the second query took the node 0.39 to 0.48 s of processor, and 0.66 to 0.93 s before, in six runs each.
+
+### Other spellings
+
+After these changes, a CSV file, a TOA5 table, a HOBO export and JSON lines were rewritten in 227 ways, as people and spreadsheets save them. None gave a wrong value or time.
+Twelve failed, each with its cause, and in all but a JSON array with its line. A heading whose zone had been rewritten as plain words gave times with no zone.
+
 ## A librarian's first round
 
 **The problem.** It cost 148 µs of processor for each row, in batches of 15, or 13 minutes for a station's ten years. We guessed at signatures, and at the leaf being thinned after each batch. Together those were under a tenth.
@@ -81,7 +101,7 @@ These were one change, and were not timed apart.
 | 120 days | 5.7 s | 14 s | 114 MiB |
 | Ten years | 185 s | 388 s | |
 
-What is left has a flat profile. With a batch for each row, checking each signature would add about five minutes. The hashes between batches would do for all that no leaf keeps, but one
+What is left has a flat profile. With a batch for each row, 40 days took 13.3 s and now take 5.0 s, of which half is for signatures. So ten years of those would take about eight minutes. The hashes between batches would do for all that no leaf keeps, but one
 archive could then stop a round with a bad signature on a batch that is kept, so that needs a second try at another archive. It was not built.
 
 A new laptop then got one week of the ten years in 1.9, 1.8 and 2.2 s, for 0.30 MB, which is half of the week's text. It used 0.25 s of processor, so the rest is round trips.

@@ -114,7 +114,7 @@ pub(crate) enum Written {
 impl Snapshot<'_> {
     /// The spans of every file that has this key. Only their parts say whose they are.
     pub fn spans_of(&self, file: u64) -> Result<Vec<Span>> {
-        self.spans(&format!("{SELECT} WHERE file = ?"), [file.cast_signed()])
+        self.spans(&[SELECT, " WHERE file = ?"].concat(), [file.cast_signed()])
     }
 
     /// A hash of the names in `(from..=last)` that files have had which have also had a later name that starts with `from`.

@@ -96,6 +96,9 @@ impl Files<'_> {
 
     /// The first trusted object of this one's name that is later than it, among those that are wanted.
     pub fn after(&self, start: &Object, is_wanted: impl Fn(&Object) -> bool) -> Result<Option<Object>> {
+        if self.snapshot.is_known_to_be_alone(&start.key) {
+            return Ok(None);
+        }
         let history = self.snapshot.history(start.producer())?;
         let is_next = |it: &Object| self.is_trusted(it) && is_wanted(it) && is_later(it, start, &history);
         let (name, mut found) = (&start.key.name, None::<Object>);
