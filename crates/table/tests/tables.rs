@@ -215,6 +215,15 @@ fn a_dated_row_comes_as_often_as_one_file_has_it_and_once_if_it_is_numbered() {
 }
 
 #[test]
+fn a_table_that_several_threads_spell_has_each_row_once_and_in_order() {
+    const ROWS: i64 = 90_000;
+    let every = |step| format!("time,n\n{}", String::from_iter((0..ROWS).step_by(step).map(row)));
+    let got = Memory::of(&[("gauge/a", &every(2)), ("gauge/b", &every(3)), ("gauge/c", &every(1))]).all();
+    let numbers = got.lines[1..].iter().map(|it| it.rsplit(',').next().unwrap().parse::<i64>().unwrap());
+    assert!(numbers.eq(0..ROWS));
+}
+
+#[test]
 fn a_correction_is_kept_beside_the_row_with_a_warning() {
     let got =
         Memory::of(&[("s/a", "time,n\n2027-01-04 10:00,1\n"), ("s/b", "time,n\n2027-01-04 10:00,2\n")]).all();
