@@ -167,7 +167,7 @@ impl Walk<'_, '_, '_> {
         if missing < 1 {
             return Ok(());
         }
-        let until = until.words();
+        let until = self.output.spelling_of(until);
         let values = [Value::Text(&until), Value::Number(missing as f64), Value::Text(cause)];
         self.output.write_values(&self.listing.files[file], Some(from), &values)
     }

@@ -256,8 +256,12 @@ impl Moment {
     }
 
     pub fn words(self) -> String {
+        self.words_joined_by(b' ')
+    }
+
+    pub fn words_joined_by(self, joint: u8) -> String {
         let mut spelled = Vec::new();
-        self.spell(b' ', &mut spelled);
+        self.spell(joint, &mut spelled);
         String::from_utf8_lossy(&spelled).into_owned()
     }
 }

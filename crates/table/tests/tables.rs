@@ -343,6 +343,22 @@ fn a_gap_that_a_retracted_file_leaves_is_said_to_be_retracted() {
 }
 
 #[test]
+fn both_times_of_a_gap_are_spelled_alike_in_json() {
+    let (mut memory, mut text) = (Memory::of(&[("s/a", &log(0..10)), ("s/b", &log(20..30))]), Vec::new());
+    let ask = |session: &mut Session, listing: &Listing, mesh: &mut Memory, _: &mut Output| {
+        let mut json = Output::new(Format::Json, &mut text);
+        let notes = session.gaps(listing, mesh, &mut json)?;
+        json.finish().map(|()| notes)
+    };
+    memory.ask(&period("", "2027-01-01T07:30"), ask).unwrap();
+    let text = String::from_utf8(text).unwrap();
+    assert!(
+        text.contains(r#""time":"2027-01-01T02:15:00","file":"a","until":"2027-01-01T05:00:00""#),
+        "{text}"
+    );
+}
+
+#[test]
 fn no_text_runs_as_a_formula() {
     let got =
         Memory::of(&[("s/=f", "time,@a,b,c,d\n2027-01-04,\"=HYPERLINK(\"\"x\"\",1)\",-2,-2+3,x;=1\n")]).all();

@@ -44,6 +44,13 @@ pub enum Format {
     Arrow,
 }
 
+impl Format {
+    /// What stands between a date and its time of day.
+    fn joint(self) -> u8 {
+        if self == Self::Json { b'T' } else { b' ' }
+    }
+}
+
 /// Where a table goes. As text, it can gain rows and columns after it has begun.
 pub struct Output<'a> {
     format: Format,
@@ -187,6 +194,11 @@ impl<'a> Output<'a> {
             }
             Some(Writer::Unbegun(_)) | None => unreachable!("a table is begun before it has rows"),
         }
+    }
+
+    /// A time as a value, which then looks like the row's own.
+    pub(crate) fn spelling_of(&self, time: Moment) -> String {
+        time.words_joined_by(self.format.joint())
     }
 
     /// Writes a row that has a value for each column.

@@ -103,7 +103,7 @@ impl Speller {
             if reading.time.is_some() { ",\"time\":\"" } else { ",\"time\":null" },
             ",",
         ));
-        reading.time.inspect(|it| it.spell(either("T", " ")[0], line));
+        reading.time.inspect(|it| it.spell(format.joint(), line));
         line.extend_from_slice(either(
             if reading.time.is_some() { "\",\"file\":" } else { ",\"file\":" },
             ",",
