@@ -76,7 +76,7 @@ The newcomer did not try DuckDB over S3, a gateway's S3, or a whole drain. rclon
 | The cure of each alert | The alert itself, as `status` prints it |
 | The meaning of each message | The comments in `crates/sync/src/wire/`. PROTOCOL.md keeps the numbers, and its lifeline is unchanged. |
 | The exact tests by which a reader proves that it need not warn | The Python reader. FORMAT.md gives simpler rules, which warn more often. |
-| The layout of a librarian's index, of descriptions, and of a courier's news; the rules of invitations, allowances and copies | The code. No reader of the data needs them. |
+| The layout of a librarian's index, of descriptions, and of a courier's news; the rules of invitations, allowances and copies | [A page beside the code](../crates/store/FORMATS.md), since later releases must open them. No reader of the data needs them. |
 | Rare bounds | [The fine print](fine-print.md#bounds-that-left-the-manual-at-020) |
 | The smaller runs of growth | [Their own page](earlier-growth.md#at-release-020) |
 | The list of fixes, and the steps from older builds | The commits, and `git show 412e7ab7:CHANGELOG.md` |
