@@ -16,6 +16,14 @@ struct Mapping {
     is_locked: bool,
 }
 
+/// Pages that glibc has given back to the system have nothing to find, whether or not they were wiped.
+fn mesh_that_keeps_freed_pages() -> Result<Mesh> {
+    let mesh = Mesh::enrolled(1, 3, 1)?;
+    mesh["gateway-0"].set_env("MALLOC_MMAP_MAX_", "0");
+    mesh["gateway-0"].set_env("MALLOC_TRIM_THRESHOLD_", "1073741824");
+    Ok(mesh)
+}
+
 fn memory_of(node: &Node) -> Result<Vec<Mapping>> {
     let process = format!("/proc/{}", node.pid().expect("it runs"));
     let (memory, mut mappings, mut range) = (File::open(format!("{process}/mem"))?, Vec::new(), 0..0);
@@ -64,7 +72,9 @@ fn has_plaintext(memory: &[Mapping], object: &Written) -> bool {
 
 #[test]
 fn a_running_gateways_memory_opens_nothing_that_it_has_saved() -> Result<()> {
-    let mesh = Mesh::running(1, 3, 1)?;
+    let mesh = mesh_that_keeps_freed_pages()?;
+    mesh.start_all()?;
+    mesh.converge()?;
     let (past, memory) = past_and_memory(&mesh)?;
     let mut oracle = Attacker::stealing(&[&mesh["analyst-0"]]);
     oracle.read_disk(&mesh["archive-0"]);
@@ -91,7 +101,7 @@ fn a_running_gateways_memory_opens_nothing_that_it_has_saved() -> Result<()> {
 
 #[test]
 fn a_running_gateways_memory_has_no_row_of_a_watched_file() -> Result<()> {
-    let mesh = Mesh::enrolled(1, 3, 1)?;
+    let mesh = mesh_that_keeps_freed_pages()?;
     let (gateway, logger) = (&mesh["gateway-0"], tempfile::tempdir()?);
     gateway.add_flags([format!("--watch={}", logger.path().display()), "--watch-interval=20ms".to_owned()]);
     mesh.start_all()?;
@@ -115,11 +125,8 @@ fn a_running_gateways_memory_has_no_row_of_a_watched_file() -> Result<()> {
 /// Shows that the tests above can fail.
 #[test]
 fn the_scan_finds_plaintext_on_a_gateway_that_does_not_wipe_what_it_frees() -> Result<()> {
-    let mesh = Mesh::enrolled(1, 3, 1)?;
+    let mesh = mesh_that_keeps_freed_pages()?;
     mesh["gateway-0"].set_env("BLINDMESH_PLANT", "keep-freed-memory");
-    // Pages that glibc has given back to the system have nothing to find, whether or not they were wiped.
-    mesh["gateway-0"].set_env("MALLOC_MMAP_MAX_", "0");
-    mesh["gateway-0"].set_env("MALLOC_TRIM_THRESHOLD_", "1073741824");
     mesh.start_all()?;
     let (past, memory) = past_and_memory(&mesh)?;
     assert!(past.iter().any(|object| has_plaintext(&memory, object)));
