@@ -222,6 +222,29 @@ fn a_thorough_finding_that_is_replayed_or_comes_without_its_records_spares_no_di
     }
 }
 
+/// The session that brought it waits for those records in any case, so only the next one shows this.
+#[test]
+fn a_finding_whose_records_never_came_does_not_count_at_the_next_archive() {
+    for is_withheld in [false, true] {
+        let mut gateway = among_six_seats();
+        gateway.restart();
+        gateway.save(100);
+        let (conn, _) = gateway.connect(SEATS[0]);
+        let (inquiry, known) = (gateway.inquiry.unwrap(), gateway.kit.roster.heads().clone());
+        let last = if is_withheld { Heads::new([RecordId::from_bytes([7; 32])]) } else { known.clone() };
+        let findings = SEATS.into_iter().zip([&known, &known, &last]).map(|(name, heads)| {
+            crate::wire::Finding::sign(&kit::signer(name), inquiry, Search::Thorough, heads)
+        });
+        gateway.publisher.on_findings(&mut gateway.kit.cx(), conn, &Vec::from_iter(findings));
+        gateway.hang_up(conn);
+        let (conn, nonce) = gateway.connect(SEATS[1]);
+        gateway.answer(conn, nonce, &SEATS[..4]);
+        gateway.welcome(conn);
+        gateway.wait(SECOND, Some(conn));
+        assert_eq!(gateway.upload(conn).batches.is_empty(), is_withheld);
+    }
+}
+
 #[test]
 fn an_archive_that_withholds_the_findings_puts_off_the_dials_by_six_seconds_and_three_round_trips() {
     let mut gateway = among_six_seats();
