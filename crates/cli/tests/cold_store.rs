@@ -137,6 +137,8 @@ fn what_only_the_bucket_has_is_not_called_lost_while_that_is_down() -> Result<()
     let listing = field::attempt(&mesh.fleet["analyst-0"], &["ls"])?;
     let said = String::from_utf8_lossy(&listing.stderr);
     assert!(listing.status.code() == Some(field::UNHEALTHY) && !said.contains(" lost"), "{said}");
+    // Nor is it called unsent, or anything else that an admin would give up.
+    assert!(said.contains("no archive in reach sends them") && !said.contains("write-off"), "{said}");
     Ok(())
 }
 
