@@ -216,6 +216,8 @@ Each page begins with its status: current, replaced by another page, replaced in
 | [An attack on the mends of losses](attack-on-losses.md) | What a tester tried against them, what held, and the choices among its own mends |
 | [A second reading, with protocol 5](second-reading-with-protocol-5.md) | Which changed tests had become weaker, and which proofs of no fix hold |
 | [A second reading of the last changes](second-reading-of-the-last-changes.md) | Which tests became weaker, which proofs of no fix failed, and what became of each |
+| [A second reading for 0.2.0](second-reading-for-0.2.0.md) | Which changed tests still fail on a broken product, and what the shorter manual had lost |
+| [An attack on 0.2.0](attack-on-0.2.0.md) | Side ends, orders' ends, waiting writes, rewraps and standbys, tried on real processes |
 | [A second reading of rewraps and scrubs](second-reading-of-rewraps-and-scrubs.md) | Whether a seal is erased too soon, rot is missed, or a cancelled order is handed down |
 | [The checker](checker.md) | How the lab knows that a promise held |
 | [Noticing what got slower](regressions.md) | Two commits in turn, with more rounds only where something looks worse |
