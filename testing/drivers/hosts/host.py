@@ -2,10 +2,12 @@
 
 import os
 import shutil
+import subprocess
 import sys
 import threading
 import time
 from contextlib import ExitStack
+from pathlib import Path
 
 from common.node import CommandFailed
 from common.steps import exit_on_sigterm
@@ -42,7 +44,12 @@ def begin(arguments):
     draft = arguments.data / f"{START_TIME_FILE}.new"
     draft.write_text(str(arguments.at))
     draft.rename(arguments.data / START_TIME_FILE)
-    os.sync()
+    sync_disk_of(arguments.data)
+
+
+def sync_disk_of(folder: Path) -> None:
+    """No other disk is synced, since a test beside this one may be about to cut that one's power."""
+    subprocess.run(["sync", "--file-system", folder], check=True)
 
 
 def restart(arguments):
@@ -69,7 +76,7 @@ class Host(Local):
 
         side_by_side(join, self.members, os.cpu_count())
         # A power cut is to test what the nodes wrote, and not the copies made here.
-        os.sync()
+        sync_disk_of(self.arguments.data)
         if self.arguments.at:
             begin(self.arguments)
 

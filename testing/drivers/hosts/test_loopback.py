@@ -4,12 +4,13 @@ import json
 import os
 import random
 import signal
+import socket
 import subprocess
 import sys
 import tempfile
 import time
 import unittest
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from common.node import end
@@ -53,6 +54,16 @@ events = [
 """
 
 
+def first_of_free_ports(count):
+    """Archives listen on every address, so any other test's use of a port would stop one."""
+    while True:
+        first = random.randrange(20_000, 30_000)
+        with suppress(OSError), ExitStack() as probes:
+            for port in range(first, first + count):
+                probes.enter_context(socket.socket()).bind(("0.0.0.0", port))
+            return first
+
+
 class LoopbackTest(unittest.TestCase):
     def setUp(self):
         self.root = Path(self.enterContext(tempfile.TemporaryDirectory()))
@@ -87,7 +98,7 @@ class LoopbackTest(unittest.TestCase):
                 "--binary",
                 PROGRAMS / "blindmesh",
                 "--first-port",
-                random.randrange(20_000, 30_000),
+                first_of_free_ports(len(archive_hosts)),
                 "--archive-hosts",
                 *archive_hosts,
                 "--gateway-hosts",
