@@ -47,8 +47,10 @@ We take all of them for [clerks](sharing-among-writes.md), which were simply the
 
 A call queued up to 384 KiB for each archive, which is one such step. It ends with its quorum, so the next added to the queues of the slower half. The common bound on queues counts only those over 2 MiB. And a clerk's receipts waited behind all that.
 
-Now archives that are declared fast are the first choice. A call takes 64 KiB of announcements, and puts no question behind a longer queue than that. An archive that all three clerks pass over learns of the write from lists and comparisons.
-The fast archives also carry the drain, so this trades their processors for the others' lines. Two clerks could send only hashes, which would need a new message.
+Now a call takes 64 KiB of announcements, and puts no question behind a longer queue than that. An archive that all three clerks pass over learns of the write from lists and comparisons. In the next run on separate machines, archives peaked at 214 MiB.
+
+**We also made the archives that are declared fast the first choice, and that was wrong.** They carry the drain, and their processors were already full. In that run 191 of the 209 slow uploads were at two of the clerks, and the p99 was 3.33 times the floor.
+So [they are now the last choice](national-storm.md). Two clerks could send only hashes, which would need a new message.
 
 ## Failovers: nothing gained
 

@@ -115,3 +115,17 @@ The two tests of many S3 uploads allow 12,288 KiB, and one run in ten took 12,33
 | **One has** | 30 | 8,824 | 9,940 | 11,372 |
 
 A gateway packs on one thread, so a second turn only let one upload's encryption overlap another's packing or fsync. What that costs in speed was not timed.
+
+## A queue that took twice its bound
+
+`stress34` saves a million tiny files behind a hung link, three times. We had taken a release's code for 12 MiB, and never measured its whole peak. That was 27.9, 33.2 and 33.6 MiB after each outage, of which 16.7 were code.
+
+`heaptrack` showed 7 MB in the queue of saves, whose bound is 3 MiB. A queued object was counted at 384 bytes beside its body. Its list has spare room, and is copied as it grows and as it is written, which makes about three times its entry.
+**Counting that truly gained nothing:** the peak was then 33.9 MiB. The profile shows what is in use, and the peak was mostly holes. A drain left 12 MiB resident, and the next outage's large blocks have mappings of their own, so they came on top.
+
+So a gateway now gives back its heap's free pages in each second in which it ticks. That needs no state and no timer. To do it only after a `sync` would miss the drains that nobody asked for. We did not time what it costs a flood.
+
+| A debug build, with a fifth of the files, MiB (single runs) | Whole peak | Beside its code |
+|---|--:|--:|
+| The queue counted truly, in two outages | 37.7 | 15.3 |
+| And free pages given back, in three | 34.0 | 11.4 |
