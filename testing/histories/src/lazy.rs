@@ -3,7 +3,7 @@
 //! A finished history's batches are signed, and reach an archive in their order. Meanwhile a librarian does its rounds, an
 //! admin retracts things, and the gateway may turn out to have been stolen.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
 
 use anyhow::{Error, Result, ensure};
@@ -11,7 +11,7 @@ use blindmesh_reader::model::Archive;
 use blindmesh_reader::{Shortcuts, Want};
 use blindmesh_roster::{Request, Role, Roster, Tip, Trust};
 use blindmesh_seal::{
-    AccessRecord, Batch, CapsuleId, Dot, Draft, Label, LabelCipher, MachineKey, ObjectId, ObjectKey,
+    AccessRecord, Batch, CapsuleId, Dot, Draft, Label, LabelCipher, Life, MachineKey, ObjectId, ObjectKey,
     OwnedItem, SeededEntropy, Signer, aside_name,
 };
 use blindmesh_unseal::RecoveryKey;
@@ -52,10 +52,12 @@ pub fn compare_lazy_reads(record: &mut Record, tally: &mut Tally) -> Result<()> 
 impl Mesh<'_> {
     async fn play(mut self) -> Result<()> {
         let (has_retractions, is_stolen, mut before_theft) = (self.one_in(3), self.one_in(3), Vec::new());
-        for batch in signed(self.record) {
+        let forgetful = self.forgetful_lives();
+        for batch in signed(self.record, &forgetful) {
             let indices = Vec::from_iter(batch.items().map(|item| index_of(&item.id)));
             self.objects.extend((batch.first()..).zip(indices.iter().copied()));
             let (after, record) = (&self.record.lives[&batch.dot().life], self.record);
+            let after = if forgetful.contains_key(&batch.dot().life) { &[][..] } else { after };
             self.record.tell(format_args!(
                 "{indices:?} arrive at {}, in {:.6} after {:.6?}",
                 batch.first(),
@@ -83,6 +85,12 @@ impl Mesh<'_> {
             self.compare().await?;
         }
         Ok(())
+    }
+
+    /// The lives whose disks had lost their trails, each with whether its cursor was lost too.
+    fn forgetful_lives(&mut self) -> BTreeMap<Life, bool> {
+        let lives = self.record.lives.keys().filter(|_| self.record.forgets);
+        lives.filter_map(|&life| (self.dice.u32(..5) == 0).then(|| (life, self.dice.bool()))).collect()
     }
 
     fn one_in(&mut self, count: u32) -> bool {
@@ -166,8 +174,9 @@ impl Mesh<'_> {
 }
 
 /// The record's batches in their order, each naming one that its disk could have signed just before it.
-fn signed(record: &Record) -> Vec<Batch> {
+fn signed(record: &Record, forgetful: &BTreeMap<Life, bool>) -> Vec<Batch> {
     let (signer, mut drafts) = (Signer::new(GATEWAY(), ROSTER.mesh()), Vec::new());
+    let item_at = |&at: &usize| item(at, &record.objects[at].label, record.objects[at].bytes.len(), &signer);
     for batch in &record.batches {
         let (dot, mut first) =
             (|index: &usize| (record.objects[*index].life, record.objects[*index].link), batch.first);
@@ -176,7 +185,7 @@ fn signed(record: &Record) -> Vec<Batch> {
             capsule[..8].copy_from_slice(&life.to_le_bytes());
             drafts.push(Draft {
                 era: batch.era,
-                items: indices.iter().map(|&index| item(record, index, &signer)).collect(),
+                items: indices.iter().map(item_at).collect(),
                 records: vec![AccessRecord::from_bytes([0; 32]); indices.len()],
                 ..Draft::new(first, CapsuleId::from_bytes(capsule), link)
             });
@@ -189,7 +198,8 @@ fn signed(record: &Record) -> Vec<Batch> {
         let draft = &drafts[index];
         let own = Dot::own(draft.capsule, draft.first_link);
         let had_saved = |dot: Dot| {
-            record.lives[&own.life].iter().chain([&own]).any(|it| !it.is_heard && it.includes(dot))
+            let earlier = record.lives[&own.life].iter().filter(|_| forgetful.get(&own.life) != Some(&true));
+            earlier.chain([&own]).any(|it| !it.is_heard && it.includes(dot))
         };
         let before = batches.iter().flatten().filter(|it| it.end() == draft.first && had_saved(it.dot()));
         let prev = before
@@ -200,10 +210,9 @@ fn signed(record: &Record) -> Vec<Batch> {
     batches.into_iter().flatten().collect()
 }
 
-fn item(record: &Record, index: usize, signer: &Signer) -> OwnedItem {
-    let (object, id) = (&record.objects[index], ObjectId::from_bytes(id_bytes(index)));
+pub fn item(index: usize, label: &Label, bytes: usize, signer: &Signer) -> OwnedItem {
+    let id = ObjectId::from_bytes(id_bytes(index));
     let cipher = LabelCipher::new(&ObjectKey::from_bytes(id_bytes(index)), signer.mesh(), signer.id(), &id);
-    let label =
-        cipher.seal(&Label { packed: Some(object.bytes.len() as u64), ..object.label.clone() }).unwrap();
+    let label = cipher.seal(&Label { packed: Some(bytes as u64), ..label.clone() }).unwrap();
     OwnedItem { id, size: 100, label, label_version: Default::default() }
 }

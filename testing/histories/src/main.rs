@@ -30,6 +30,8 @@ mod record;
 mod rows;
 mod table;
 #[cfg(test)]
+mod unproved;
+#[cfg(test)]
 mod unsent;
 
 use std::panic::{self, AssertUnwindSafe};
@@ -97,6 +99,9 @@ struct Args {
     /// Also compare the reads that skip history, or go by a manifest, with those that do not
     #[arg(long)]
     lazy: bool,
+    /// For those reads, some starts have lost the note of the lives before them, or of the last batch too
+    #[arg(long, requires = "lazy")]
+    forgetful: bool,
     /// Play only this seed, and tell its story
     #[arg(long, value_name = "SEED")]
     replay: Option<u64>,
@@ -118,7 +123,7 @@ fn main() -> ExitCode {
             (record.awaits_confirmation, record.vouches) = (args.once_confirmed, !args.without_vouching);
             (record.many_cursors, record.is_deleting) = (args.many_cursors, args.deleting);
             (record.has_real_loggers, record.goes_past_doubles) = (args.rows, args.past_doubles);
-            (record.is_read_lazily, record.spools) = (args.lazy, args.spool);
+            (record.is_read_lazily, record.forgets, record.spools) = (args.lazy, args.forgetful, args.spool);
             let play = if args.arrivals {
                 Arrivals::play
             } else if args.rows {

@@ -102,7 +102,7 @@ fn bytes_that_were_lost_with_a_card_raise_no_alarm_of_shared_rows() {
 
 #[test]
 fn a_lazy_read_gives_what_the_whole_catalog_does_and_at_least_its_warnings() {
-    for (loggers, seeds) in [("--without-clocks", 20), ("--live", 20), ("--rows", 10)] {
+    for (loggers, seeds) in [("--without-clocks", 20), ("--live", 20), ("--rows", 10), ("--forgetful", 10)] {
         let played = play_with(&["--lazy", loggers], seeds, "");
         let said = String::from_utf8_lossy(&played.stdout);
         assert!(played.status.success() && !said.contains("that_skipped: 0"), "{said}");
@@ -128,6 +128,18 @@ fn assert_lazy_reads_agree(seeds: &[u32]) {
 #[test]
 fn a_lazy_listing_warns_of_the_same_folded_file_in_whatever_order_its_parts_came() {
     assert_lazy_reads_agree(&[71413, 71464, 71475, 71695, 71702]);
+}
+
+#[test]
+fn a_lazy_listing_reads_the_lives_that_show_a_file_to_be_folded() {
+    assert_lazy_reads_agree(&[131_000_281]);
+}
+
+#[test]
+fn a_lineage_that_two_disks_have_ended_at_one_ordinal_is_listed_alike_in_any_order_of_arrival() {
+    let played =
+        Command::new(HISTORIES).args(["--lazy", "--without-clocks", "--replay=130000586"]).output().unwrap();
+    assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));
 }
 
 #[test]

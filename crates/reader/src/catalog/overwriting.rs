@@ -25,11 +25,16 @@ pub(super) fn note_version(db: &Connection, key: &Key, part: Part, size: u64, is
         warrant => (0, warrant != Some(Warrant::Declared)),
     };
     let (Rank { tier, major, minor }, file) = (key.rank.of_span(), part.file.cast_signed());
+    // Two disks may have ended it at one ordinal, each with a file of its own.
+    let row = params![key.name, lineage.cast_signed(), tier, major, minor, key.ordinal, file];
+    let earlier = "DELETE FROM lineages WHERE (name, lineage, tier, major, minor) = (?1, ?2, ?3, ?4, ?5) AND ordinal < ?6";
+    db.prepare_cached(earlier)?.execute(&row[..6])?;
     db.prepare_cached(
-        "INSERT INTO lineages VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7)
-        ON CONFLICT DO UPDATE SET ordinal = ?6, file = ?7 WHERE ordinal < ?6",
+        "INSERT OR IGNORE INTO lineages SELECT ?1, ?2, ?3, ?4, ?5, ?6, ?7 WHERE NOT EXISTS (
+            SELECT 1 FROM lineages WHERE (name, lineage, tier, major, minor) = (?1, ?2, ?3, ?4, ?5) AND ordinal > ?6
+        )",
     )?
-    .execute(params![key.name, lineage.cast_signed(), tier, major, minor, key.ordinal, file])?;
+    .execute(row)?;
     if !is_a_fold {
         return Ok(());
     }

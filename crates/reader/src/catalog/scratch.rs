@@ -1,9 +1,10 @@
 //! A catalog that lasts only as long as one read. It is in memory, unless it grows large.
 
+use blindmesh_seal::{Dot, MachineId};
 use parking_lot::Mutex;
 use rusqlite::Connection;
 
-use super::lives::LastHistory;
+use super::lives::{self, LastHistory};
 use super::{Arrival, Snapshot, Writer};
 use crate::Result;
 
@@ -28,6 +29,15 @@ impl Scratch {
 
     pub fn add(&self, arrivals: Vec<Arrival>) -> Result<()> {
         self.writer.lock().add(arrivals, None)
+    }
+
+    pub fn join(&self, producer: MachineId, pairs: &[[Dot; 2]]) -> Result<()> {
+        let db = &self.writer.lock().db;
+        let select = "SELECT number FROM producers WHERE id = ?";
+        let producer = db.prepare_cached(select)?.query_row([producer.as_bytes()], |row| row.get(0))?;
+        pairs
+            .iter()
+            .try_for_each(|&[last, next]| lives::note_prev(db, producer, (next.life, next.end - 1), last))
     }
 
     pub fn read<R>(&self, queries: impl FnOnce(&Snapshot) -> Result<R>) -> Result<R> {

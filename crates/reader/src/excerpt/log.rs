@@ -40,6 +40,8 @@ pub(super) struct Log {
 pub(super) struct Unread {
     pub producer: MachineId,
     pub run: Run,
+    /// The tip of that one of the log's [runs](Log::runs) which it is a part of.
+    pub chain: BatchId,
     /// How far it reaches in the order of saving, if one disk saved it all in one era.
     pub line: Option<Line>,
     pub known_by: KnownBy,
@@ -54,7 +56,6 @@ pub(super) enum KnownBy {
 #[derive(Default)]
 pub(super) struct Reading {
     pub arrivals: Vec<Arrival>,
-    pub lines: Vec<Line>,
     pub folded: Vec<Folded>,
     pub reaches: Vec<Reach>,
     pub rest: Vec<Unread>,
@@ -85,14 +86,22 @@ impl Log {
             suspect: HashMap::new(),
             distrusted: RangeSet::new(),
         };
-        let sheets =
-            root.into_iter().flat_map(Root::pointers).map(|it| Unread::of_sheet(producer, it.clone()));
-        let tail = outline.stretches.into_iter().map(|Stretch { run, first }| Unread {
-            producer,
-            run,
-            line: None,
-            known_by: KnownBy::FirstHead(first),
-        });
+        let pointers = || root.into_iter().flat_map(Root::pointers);
+        let pieces = pointers().map(|it| it.run).chain(outline.stretches.iter().map(|it| it.run));
+        let chains = chains_of(pieces, &log.runs);
+        let chain_of = |run: &Run| chains.get(&run.tip).copied().unwrap_or(run.tip);
+        let sheets = pointers().map(|it| Unread::of_sheet(producer, chain_of(&it.run), it.clone()));
+        let mut tail = Vec::new();
+        for Stretch { mut run, first } in outline.stretches {
+            let (chain, known_by) = (chain_of(&run), || KnownBy::FirstHead(first.clone()));
+            let unread = |run| Unread { producer, run, chain, line: None, known_by: known_by() };
+            // Its first life says which other chains it comes after.
+            if log.runs.len() > 1 && log.begins_a_chain(&unread(run)) && first.end() < run.end {
+                tail.push(unread(Run { end: first.end(), tip: first.id(), ..run }));
+                (run.start, run.base) = (first.end(), Some(first.id()));
+            }
+            tail.push(unread(run));
+        }
         let mut reading = Reading { rest: sheets.chain(tail).collect(), ..Reading::default() };
         if let Some(trusted) = trusted {
             let trusted = Outline::knowing(source, producer, Vec::new(), Vec::new()).with(&trusted).await?;
@@ -131,6 +140,10 @@ impl Log {
         chain.any(|batch| batch.start <= run.start)
     }
 
+    pub fn begins_a_chain(&self, unread: &Unread) -> bool {
+        self.runs.iter().any(|run| (run.tip, run.start) == (unread.chain, unread.run.start))
+    }
+
     pub fn is_tangled(&self, run: &Run) -> bool {
         self.tangles.overlaps(&run.positions())
     }
@@ -157,12 +170,12 @@ impl Log {
         want: &Want,
         positions: u64,
     ) -> Tried<Reading> {
-        let Unread { producer, run, known_by, .. } = unread;
+        let Unread { producer, run, chain, known_by, .. } = unread;
         let (first, from) = match known_by {
             KnownBy::FirstHead(first) => (Some(first), run.end.saturating_sub(positions)),
             KnownBy::Sheet(pointer) if pointer.height > 0 => {
                 let children = pointer.children(source).await?.into_iter();
-                let rest = children.map(|it| Unread::of_sheet(producer, it)).collect();
+                let rest = children.map(|it| Unread::of_sheet(producer, chain, it)).collect();
                 return Ok(Reading { rest, ..Reading::default() });
             }
             KnownBy::Sheet(pointer)
@@ -174,23 +187,21 @@ impl Log {
                 let mut leaf = pointer.leaf(source, producer).await?;
                 let reaches =
                     if self.knows_row_times { std::mem::take(&mut leaf.reaches) } else { Vec::new() };
-                let lines = leaf.batches().filter_map(|it| Line::up_to(&it.batch)).collect();
                 let (arrivals, folded) = leaf.into_arrivals();
-                return Ok(Reading { arrivals, lines, folded, reaches, rest: Vec::new() });
+                return Ok(Reading { arrivals, folded, reaches, rest: Vec::new() });
             }
         };
         let batches = walk_back(source, producer, run, from).await?;
         if batches.iter().any(|it| it.era().is_some_and(|era| era.may_be_shifted())) {
             return Err(SHIFTED);
         }
-        let mut reading =
-            Reading { lines: batches.iter().filter_map(Line::up_to).collect(), ..Reading::default() };
+        let mut reading = Reading::default();
         if let Some((first, oldest)) = first.zip(batches.last()).filter(|(_, it)| run.start < it.first()) {
             let tip = oldest.prev().ok_or(NoShortcut::Unproved("a run breaks off"))?;
             // Eras only grow along a chain, so all that lies between two batches of one era is of that era.
             let line = Line::before(oldest).filter(|_| first.has_life() && first.era() == oldest.era());
             let run = Run { end: oldest.first(), tip, ..run };
-            reading.rest.push(Unread { producer, run, line, known_by: KnownBy::FirstHead(first) });
+            reading.rest.push(Unread { producer, run, chain, line, known_by: KnownBy::FirstHead(first) });
         }
         reading.arrivals = source.open(batches).await?.into_iter().rev().map(|it| it.arrival).collect();
         Ok(reading)
@@ -201,10 +212,11 @@ impl Log {
 pub(super) const SHIFTED: NoShortcut = NoShortcut::Unproved("its gateway has been restored many times");
 
 impl Unread {
-    fn of_sheet(producer: MachineId, pointer: Pointer) -> Self {
+    fn of_sheet(producer: MachineId, chain: BatchId, pointer: Pointer) -> Self {
         Self {
             producer,
             run: pointer.run,
+            chain,
             line: pointer.summary.line,
             known_by: KnownBy::Sheet(pointer.into()),
         }
@@ -225,6 +237,17 @@ pub(crate) fn trusted_runs(roster: &Roster, producer: MachineId) -> Tried<Option
             tips.into_iter().map(|tip| Run { start: tip.start, end: tip.end, base: None, tip: tip.id });
         runs.filter(|run| run.start < run.end && !run.is_of_losses()).collect()
     }))
+}
+
+/// For the tip of each piece, that of the run into which it was joined.
+fn chains_of(pieces: impl Iterator<Item = Run>, runs: &[Run]) -> HashMap<BatchId, BatchId> {
+    let (pieces, mut chains) = (pieces.map(|it| (it.tip, it)).collect::<HashMap<_, _>>(), HashMap::new());
+    for run in runs {
+        let before = |piece: &&Run| pieces.get(&piece.base?).filter(|it| it.start < piece.start);
+        let its_pieces = std::iter::successors(pieces.get(&run.tip), before);
+        chains.extend(its_pieces.take_while(|it| run.start <= it.start).map(|it| (it.tip, run.tip)));
+    }
+    chains
 }
 
 fn tangles_of(runs: &[Run]) -> RangeSet<u64> {

@@ -5,9 +5,10 @@
 //! none of this ever enters. Where a shortcut is in doubt, the station is listed whole instead.
 //!
 //! - `source` and `remote` fetch batches and sheets, and `outline` finds where a log's chains lie.
-//! - `station` reads a station's `log`s backwards, until `needs` says that the rest cannot matter. `holes` says what they lack, `times` where their clock went back, and `rows` which files have rows of a period.
+//! - `station` reads a station's `log`s backwards, until `needs` says that the rest cannot matter. `chains` keeps their order across what is unread, `holes` says what they lack, `times` where their clock went back, and `rows` which files have rows of a period.
 //! - `view` chooses the stations that are read so, and `unfold` reads the parts that a sheet has left out.
 
+mod chains;
 mod holes;
 mod kept;
 mod log;
@@ -25,7 +26,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use blindmesh_roster::Roster;
-use blindmesh_seal::{BatchId, ObjectId};
+use blindmesh_seal::{BatchId, Dot, MachineId, ObjectId};
 use parking_lot::{Mutex, RwLock};
 
 pub(crate) use self::holes::holes_among;
@@ -82,6 +83,15 @@ impl Excerpt {
         self.folded.lock().extend(folded.iter().map(|it| (it.id, it.clone())));
         let this = self.clone();
         blocking(move || this.catalog.add(arrivals)).await
+    }
+
+    /// In each pair of objects that are here, a chain of batches leads from the first to the second.
+    async fn join(self: &Arc<Self>, producer: MachineId, pairs: Vec<[Dot; 2]>) -> Result<()> {
+        if pairs.is_empty() {
+            return Ok(());
+        }
+        let this = self.clone();
+        blocking(move || this.catalog.join(producer, &pairs)).await
     }
 
     pub fn distrust(&self, batches: impl Iterator<Item = BatchId>) {

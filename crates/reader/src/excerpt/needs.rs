@@ -1,7 +1,7 @@
 //! The one place that decides what a read may leave unread.
 //!
 //! The excerpt is judged as if it were the whole catalog. An unread stretch cannot change that answer if it has none of
-//! the answer's names and files, which only a sheet can say, or if all of it was saved before the answer's last object.
+//! the answer's names and files, which only a sheet can say, or if all of it is proved to be earlier than the answer's last object.
 //! An answer with a conflict, another card or a loss behind it may depend on anything, and so needs everything.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use blindmesh_seal::{EraId, MachineId, ObjectId, key_of_twin_note, name_before_aside};
 use rangemap::RangeSet;
 
+use super::chains::Chains;
 use super::log::{LIFE_POSITIONS, Log, Unread};
 use super::rows::InPeriod;
 use super::times::Times;
@@ -58,8 +59,7 @@ impl Want {
 pub(super) struct Knowledge {
     pub logs: BTreeMap<MachineId, Log>,
     pub unread: Vec<Unread>,
-    /// How far each era is known to reach.
-    pub eras: BTreeMap<(MachineId, EraId), Line>,
+    pub chains: Chains,
     pub times: Times,
     /// What its logs lack.
     pub holes: Doubts,
@@ -97,6 +97,11 @@ struct Grounds {
     around: RangeSet<u64>,
     /// Nothing that was saved before this matters, unless it is retracted.
     horizon: Option<Object>,
+    /// The era and ordinal from which the first of two saves of its last part may lie. Only that one's past proves anything.
+    first_save_from: Option<(EraId, u64)>,
+    /// The era and ordinal of its earliest version that is not yet proved to be of the same disk, if that matters.
+    /// The lives that would prove it may have saved only other names.
+    unproved_from: Option<(EraId, u64)>,
     /// Any file of a later era than this one's may have its rows.
     listed: Option<Object>,
     /// Whether it is listed aside, so that a later file of any name may be its copy.
@@ -299,8 +304,17 @@ impl Knowledge {
         // A later version may have given way only because some of it is unread.
         has_no_horizon |=
             answer.doubts.iter().any(|doubt| matches!(doubt, Doubt::Flaw(_, Flaw::LaterUnfinished(_))));
-        if !has_no_horizon {
+        if has_no_horizon {
+            grounds.unproved_from = earliest_of_another_disk(&last, files)?;
+        } else {
+            grounds.first_save_from = first_save_from(&last, files)?.filter(|_| which == Which::Latest);
+            let first_save = rivals.first_save()?;
             self.find_horizon(last, &answer.value.layout, last_bytes, files, &mut grounds)?;
+            if let Some((horizon, first)) = grounds.horizon.as_mut().zip(first_save)
+                && (first.era(), first.ordinal()) < (horizon.era(), horizon.ordinal())
+            {
+                *horizon = first;
+            }
         }
         Ok(grounds)
     }
@@ -364,10 +378,34 @@ impl Knowledge {
         needs.positions = needs.positions.max(grounds.positions);
         for (index, unread) in self.unread.iter().enumerate() {
             if !needs.stretches.contains(&index) && self.bears_on(unread, grounds, files)? {
-                needs.stretches.insert(index);
+                let proofs = self.proofs_of_order(unread, grounds);
+                // A sheet is long and the proofs are few, so those come first. Batches are read from both sides at once.
+                needs.stretches.extend((proofs.is_empty() || unread.sheet().is_none()).then_some(index));
+                needs.stretches.extend(proofs);
             }
         }
         Ok(())
+    }
+
+    /// The stretches whose lives may prove that one is earlier than the horizon: the first sheet of each later chain, and
+    /// the batches of its era that were saved in between.
+    fn proofs_of_order(&self, unread: &Unread, grounds: &Grounds) -> BTreeSet<usize> {
+        let horizon =
+            grounds.horizon.as_ref().filter(|it| !grounds.is_in_doubt && it.producer() == unread.producer);
+        let end_of = |it: &Unread| it.line.map(|Line { era, end, .. }| (Some(era), end));
+        let Some((end, horizon)) = end_of(unread).zip(horizon.map(|it| (it.era(), it.ordinal()))) else {
+            return BTreeSet::new();
+        };
+        self.those(|it| {
+            let is_later =
+                it.producer == unread.producer && it.chain != unread.chain && end_of(it) > Some(end);
+            is_later
+                && end <= horizon
+                && match it.sheet() {
+                    Some(_) => self.logs[&it.producer].begins_a_chain(it),
+                    None => unread.sheet().is_none() && end.0 == horizon.0 && end_of(it) <= Some(horizon),
+                }
+        })
     }
 
     fn bears_on(&self, unread: &Unread, grounds: &Grounds, files: Files) -> Result<bool> {
@@ -384,8 +422,12 @@ impl Knowledge {
         {
             return Ok(true);
         }
+        let is_beyond = |point| unread.line.is_none_or(|line| (line.era, line.end) > point);
         if !grounds.is_aside && summary.is_some_and(|it| !it.has_any(&grounds.names, &grounds.files)) {
-            return Ok(false);
+            return Ok(grounds.unproved_from.is_some_and(is_beyond));
+        }
+        if grounds.first_save_from.is_some_and(is_beyond) {
+            return Ok(true);
         }
         let Some(horizon) = grounds.horizon.as_ref().filter(|_| !is_tangled) else { return Ok(true) };
         Ok(!self.is_before(unread, horizon, files)?)
@@ -399,13 +441,16 @@ impl Knowledge {
         let (Some(line), Some(era), Some(_)) = (unread.line, object.era(), object.dot) else {
             return Ok(false);
         };
-        if line.era == era {
-            return Ok(line.end <= object.ordinal());
+        if (line.era, line.end) > (era, object.ordinal()) {
+            return Ok(false);
         }
-        // Another era is another disk. Only lives can show that the object's disk had heard of all that this one saved.
+        // Eras and ordinals prove nothing. The object must reach the end of the stretch, or what follows that on its chain.
         let history = files.snapshot.history(unread.producer)?;
-        let last = self.eras.get(&(unread.producer, line.era)).unwrap_or(&line).dot;
-        Ok(line.era < era && history.reaches(&history.past_of(object.dot, Follow::All), last))
+        let (past, next) = (
+            history.past_of(object.dot, Follow::All),
+            self.chains.first_from(unread.chain, line.era, line.end),
+        );
+        Ok(next.into_iter().chain([line.dot]).any(|dot| history.reaches(&past, dot)))
     }
 
     /// Whether the roster had named a stretch before it admitted the gateway that took its producer's place.
@@ -434,6 +479,33 @@ impl Grounds {
             Ok(true)
         })
     }
+}
+
+/// Where the search for an earlier save of the same rows may end. `None` if its disk has heard nothing that the first could lack.
+fn first_save_from(last: &Object, files: Files) -> Result<Option<(EraId, u64)>> {
+    let Some(era) = last.era().filter(|_| last.details.part.is_some() && last.details.size > 0) else {
+        return Ok(None);
+    };
+    let (history, mut from) = (files.snapshot.history(last.producer())?, 0);
+    if !history.has_heard(&history.past_of(last.dot, Follow::Own)) {
+        return Ok(None);
+    }
+    files.snapshot.versions_below(&last.key.name, last.key.rank, last.ordinal(), |before| {
+        from = if before.key.rank == last.key.rank { before.ordinal() + 1 } else { 0 };
+        Ok(false)
+    })?;
+    Ok(Some((era, from)))
+}
+
+fn earliest_of_another_disk(last: &Object, files: Files) -> Result<Option<(EraId, u64)>> {
+    let (is_on_its_disk, mut earliest) = (files.on_disk_of(last)?, None);
+    files.snapshot.versions(&last.key.name, |it| {
+        if it.producer() == last.producer() && !is_on_its_disk(&it) {
+            earliest = it.era().map(|era| (era, it.ordinal()));
+        }
+        Ok(true)
+    })?;
+    Ok(earliest)
 }
 
 /// The names under which a file that is listed so may have been saved.

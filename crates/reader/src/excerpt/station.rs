@@ -1,6 +1,6 @@
 //! Reading one station's logs backwards into an excerpt, until nothing that is unread could change the answer.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use blindmesh_seal::MachineId;
@@ -87,15 +87,17 @@ pub(crate) async fn excerpt_station(
         let chosen = take_latest(&mut known.unread, &needs.stretches, most);
         let positions = positions.min(MOST_POSITIONS);
         positions_read += chosen.iter().map(|it| of_batches(it, positions)).sum::<u64>();
-        let origins = Vec::from_iter(chosen.iter().map(|it| (it.producer, it.sheet().is_some())));
+        let origins = Vec::from_iter(chosen.iter().map(|it| (it.producer, it.chain, it.sheet().is_some())));
         let reads = chosen.into_iter().map(|it| known.logs[&it.producer].read(source, it, want, positions));
-        for ((producer, is_covered), reading) in
+        for ((producer, chain, is_covered), reading) in
             origins.into_iter().zip(try_join_all(Vec::from_iter(reads)).await?)
         {
             if want.since_ns().is_some() {
                 reading.arrivals.iter().for_each(|batch| known.times.take_in(batch, is_covered));
             }
+            let pairs = known.chains.take_in(chain, &reading.arrivals);
             station.take_in(producer, reading, &mut known).await?;
+            excerpt.join(producer, pairs).await?;
         }
         station.unfold_loose_joints().await?;
         (known, needs) = station.judge(known, want).await?;
@@ -130,12 +132,12 @@ fn take_latest(unread: &mut Vec<Unread>, needed: &BTreeSet<usize>, most_sheets: 
 
 impl Station<'_> {
     async fn outline(&mut self, producers: &[Producer]) -> Tried<Knowledge> {
-        let (logs, unread, eras) = (BTreeMap::new(), Vec::new(), BTreeMap::new());
+        let (logs, unread, chains) = Default::default();
         let times = Times::new(self.source.roster(), producers);
         let mut known = Knowledge {
             logs,
             unread,
-            eras,
+            chains,
             times,
             holes: Doubts::default(),
             in_period: InPeriod::default(),
@@ -157,13 +159,9 @@ impl Station<'_> {
     }
 
     async fn take_in(&mut self, producer: MachineId, reading: Reading, known: &mut Knowledge) -> Tried<()> {
-        let Reading { arrivals, lines, folded, reaches, rest } = reading;
+        let Reading { arrivals, folded, reaches, rest } = reading;
         if let Want::Rows { period, .. } = self.want {
             known.in_period.take_in(producer, &arrivals, reaches, *period);
-        }
-        for line in lines.into_iter().chain(rest.iter().filter_map(|it| it.line)) {
-            let furthest = known.eras.entry((producer, line.era)).or_insert(line);
-            *furthest = std::cmp::max_by_key(line, *furthest, |it| it.end);
         }
         for object in arrivals.iter().flat_map(|arrival| &arrival.objects) {
             known.has_deltas |= object.label.as_ref().is_some_and(|label| label.delta.is_some());

@@ -224,7 +224,7 @@ impl Rivals<'_> {
         let history = self.snapshot.history(latest.producer())?;
         let mut unordered = Vec::new();
         let note = |other: &Object| unordered.extend((!self.is_same(other)).then(|| other.clone()));
-        match self.first_save()? {
+        match self.first_save()?.and_then(|it| it.dot) {
             Some(first) => {
                 let (past, is_shown) =
                     (history.past_of([first], Follow::All), |it: &Object| self.visibility.shows(it));
@@ -303,7 +303,7 @@ impl Rivals<'_> {
 
     /// The part just before the latest, if its disk had saved the same rows with that. A gateway that is killed before it has noted
     /// a part saves it again. No logger wrote anything in between, so what the gateway has heard since ends no conflict.
-    fn first_save(&self) -> Result<Option<Dot>> {
+    pub fn first_save(&self) -> Result<Option<Object>> {
         let (latest, mut before) = (self.latest, None);
         let rows = |it: &Object| it.file_id().filter(|_| it.details.size > 0).zip(it.part_end());
         if rows(latest).is_some() {
@@ -315,7 +315,7 @@ impl Rivals<'_> {
         let Some(before) = before.filter(|it| it.details.time_ns == latest.details.time_ns) else {
             return Ok(None);
         };
-        Ok(if self.files().is_on_disk_of(&before, latest)? { before.dot } else { None })
+        Ok(self.files().is_on_disk_of(&before, latest)?.then_some(before))
     }
 
     /// The greatest version, if only a later disk than the latest's has published it. Its link puts it first, and an image

@@ -1,14 +1,18 @@
 //! What one producer's capsules prove about the order in which its objects were saved.
 //!
-//! One object is earlier than another if the same life saved it first, or if a chain of capsules leads back to it.
+//! One object is earlier than another if the same life saved it first, or if a chain of capsules leads back to it. So does
+//! the batch that another of the same era names, which mends the chain where a disk has forgotten its last life.
 //! Eras and ordinals prove nothing. They only choose which version is read, and say where to look for the others.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 
 use blindmesh_seal::{Batch, BatchRef, CapsuleId, Dot, EraId, Life, ONE_OUTBOX, Point};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
+
+/// A life goes on from one batch in each log, or from a few if its process was copied.
+const MOST_GONE_ON_FROM: usize = 16;
 
 /// Why another version of a name may matter as much as the one that was read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,6 +85,9 @@ pub(crate) struct Story {
     /// Whether any two of its batches overlap, or have their links in another order than their positions.
     #[n(8)]
     pub is_tangled: bool,
+    /// The batches of other lives that its own go on from: the link from which it does, and their last objects.
+    #[n(9)]
+    pub goes_on_from: BTreeSet<(u32, Life, u32)>,
 }
 
 /// Objects at positions to which their life came back with later links. If they are rows that were held, what took their
@@ -132,6 +139,14 @@ impl Story {
         }
     }
 
+    /// Its batch that begins with this link names one of the same era that ends with this object.
+    pub fn note_prev(&mut self, link: u32, last: Dot) {
+        self.goes_on_from.insert((link, last.life, last.end));
+        if self.goes_on_from.len() > MOST_GONE_ON_FROM {
+            self.goes_on_from.pop_last();
+        }
+    }
+
     pub fn note_batch(&mut self, era: EraId, ordinals: Range<u64>, end: u32) {
         self.end = self.end.max(end);
         match self.places.iter_mut().find(|(known, _)| *known == era) {
@@ -159,6 +174,8 @@ pub(crate) struct History {
 struct Line {
     /// What its first life comes after.
     after: Vec<Dot>,
+    /// What its batches go on from in other lines, each with the link from which it does.
+    goes_on_from: Vec<(u64, Dot)>,
     /// Where each of its lives ends, in links from the line's start, and where that life's objects begin.
     steps: Vec<(u64, u64)>,
     /// These cover its objects. There is only one, unless it is a single life.
@@ -206,7 +223,7 @@ impl History {
         for (&life, story) in sorted.into_iter().filter(|(_, story)| !story.places.is_empty()) {
             if !before.is_some_and(|(life, before)| story.simply_follows(life, before, stories)) {
                 let (after, places) = (story.after.clone(), story.places.clone());
-                history.lines.push(Line { after, steps: Vec::new(), places });
+                history.lines.push(Line { after, goes_on_from: Vec::new(), steps: Vec::new(), places });
             }
             history.add_to_last_line(life, story);
             for dot in
@@ -230,6 +247,11 @@ impl History {
         let start = line.steps.last().map_or(0, |&(end, _)| end);
         line.steps.push((start + u64::from(story.end), ordinals.start));
         widen(&mut line.places[0].1, ordinals);
+        for &(link, life, end) in &story.goes_on_from {
+            if self.lives.get(&life).is_none_or(|it| it.line != number) {
+                line.goes_on_from.push((start + u64::from(link), Dot { life, end, is_heard: false }));
+            }
+        }
         self.lives.insert(
             life,
             Span { line: number, start, sound_links: story.unsound_from().unwrap_or(story.end) },
@@ -267,6 +289,11 @@ impl History {
         self.covers(past, object) || named.any(|(dot, by)| dot.includes(object) && has_begun(&self.lives[by]))
     }
 
+    /// Whether a capsule in the past names objects that its disk had only heard of.
+    pub fn has_heard(&self, past: &Past) -> bool {
+        past.links.keys().flat_map(|&line| &self.lines[line].after).any(|dot| dot.is_heard && dot.end > 0)
+    }
+
     /// Whether a capsule in the past names this very dot.
     pub fn names(&self, past: &Past, dot: Dot) -> bool {
         past.links.keys().any(|&line| self.lines[line].after.contains(&dot))
@@ -290,7 +317,12 @@ impl History {
                 dots.extend(after.filter(|dot| past.follow == Follow::All || !dot.is_heard));
             }
             let known = past.links.entry(span.line).or_default();
-            *known = (*known).max(span.start + u64::from(dot.end.min(span.sound_links)));
+            let new = *known..span.start + u64::from(dot.end.min(span.sound_links));
+            if !new.is_empty() {
+                let earlier = self.lines[span.line].goes_on_from.iter();
+                dots.extend(earlier.filter(|(link, _)| new.contains(link)).map(|&(_, dot)| dot));
+            }
+            *known = new.start.max(new.end);
         }
     }
 
@@ -373,6 +405,21 @@ mod tests {
         let all = stories(&[(1, &[]), (2, &[own(1, 10)]), (3, &[heard(2, 1)])]);
         assert!(proves(&all, Follow::All, own(3, 1), own(1, 10)));
         assert!(!proves(&all, Follow::Own, own(3, 1), own(1, 10)));
+    }
+
+    #[test]
+    fn a_batch_comes_after_the_one_that_it_names_though_its_life_has_forgotten_that() {
+        let mut all = stories(&[(1, &[]), (2, &[own(1, 10)]), (3, &[]), (4, &[own(3, 10)])]);
+        all.get_mut(&3).unwrap().note_prev(4, own(2, 6));
+        assert!(
+            proves(&all, Follow::All, own(3, 5), own(2, 6))
+                && proves(&all, Follow::All, own(4, 1), own(1, 10))
+        );
+        assert!(
+            !proves(&all, Follow::All, own(3, 4), own(1, 1))
+                && !proves(&all, Follow::All, own(4, 1), own(2, 7))
+        );
+        assert!(proves(&all, Follow::Own, own(4, 1), own(1, 1)));
     }
 
     #[test]
