@@ -52,9 +52,9 @@ Two things are now said in the manual. A guest's `rows` takes its column names f
 
 Those six seeds are pinned.
 
-## What stays open
+## Four seeds that passed by themselves
 
-Four of the nine seeds (`skim1`) already passed on a later build without these mends, and still do. Nobody has traced why, so they are not counted as mended.
+Four of the nine seeds (`skim1`) already passed on a later build without these mends, and still do. [Their stories had changed](what-a-read-may-skip.md#seeds-that-passed-for-no-known-reason), and the last was a bug of its own.
 
 | Seeds | A lazy read, beside the whole catalog's |
 |---|---|

@@ -1,6 +1,6 @@
 # K23: a lazy read omits a warning of unproved order
 
-**Found by** the model that wrote lazy reads, and reproduced on real processes. The bug is open.
+**Found by** the model that wrote lazy reads, and reproduced on real processes. It is [mended](../what-a-read-may-skip.md), in another way than those below.
 
 **Cause, from reading the code.** `is_before` in `excerpt/needs.rs` takes all of an era with lesser ordinals for earlier. The whole catalog asks for a chain of lives, which a rotten note in the outbox breaks within one era.
 

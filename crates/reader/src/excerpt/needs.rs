@@ -308,13 +308,16 @@ impl Knowledge {
             grounds.unproved_from = earliest_of_another_disk(&last, files)?;
         } else {
             grounds.first_save_from = first_save_from(&last, files)?.filter(|_| which == Which::Latest);
-            let first_save = rivals.first_save()?;
+            let (first_save, history) = (rivals.first_save()?, files.snapshot.history(last.producer())?);
+            // Conflicts are judged by this one's past, so the horizon may be no later, and must be in that past.
+            let past = history.past_of(first_save.as_ref().unwrap_or(&last).dot, Follow::All);
             self.find_horizon(last, &answer.value.layout, last_bytes, files, &mut grounds)?;
             if let Some((horizon, first)) = grounds.horizon.as_mut().zip(first_save)
                 && (first.era(), first.ordinal()) < (horizon.era(), horizon.ordinal())
             {
                 *horizon = first;
             }
+            grounds.horizon.take_if(|it| it.dot.is_some_and(|dot| !history.covers(&past, dot)));
         }
         Ok(grounds)
     }

@@ -1,11 +1,8 @@
 """A name's two versions are in an order that nothing proves, and a long history lies between them. A laptop with the
-whole catalog refuses that name, and a lazy one reads it with no warning. That breaks P38 and "every laptop gets the
-same answers".
-
-Right: both answer alike.
+whole catalog refuses that name, and a lazy one must answer alike (P38).
 """
 
-# Play: 10 s, race
+# Play: 50 s, race
 
 from _known import *
 

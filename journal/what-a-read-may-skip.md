@@ -1,0 +1,52 @@
+# What a read may skip
+
+Status: current
+
+## The problem
+
+A read of a long history fetches only an excerpt, and must warn of whatever the whole catalog would. It did not always (`K23`).
+It took every stretch with the answer's era and lesser ordinals for earlier. The whole catalog asks for a chain of lives, and eras and ordinals prove nothing.
+
+There are three ways in which the two differed.
+
+| History | Who was right |
+|---|---|
+| A disk loses its cursor, and begins at a greater position in the same era. | The whole catalog. A copy of the card can do just the same. |
+| A copy of a card saves the name with another priority, and neither hears of the other. No log has a fork. | The whole catalog. |
+| A disk loses only its note of earlier lives, and its next batch names the last. | The excerpt. The warning was a false alarm. |
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Fetch a capsule for every life that is skipped | A read would cost what the history does, for each restart. |
+| Begin a new era when the note is lost | It mends no stored data, and a backlog is signed in the new era too. |
+| Have each capsule name the first life of its unbroken line | No stored capsule has that, so every old station would lose its shortcuts. |
+| **Count a batch's `prev` as proof within an era, in every reader** | Chosen. It is signed already, and is just what a skipped chain can show without being read. |
+
+So there is now one rule. A stretch may be skipped only if the answer reaches it, by the same test that finds conflicts. The excerpt tells its catalog which of the batches that it has read lie on one chain (`excerpt/chains.rs`).
+Between eras `prev` proves nothing, since a disk that shifts its positions names another disk's batch.
+
+Our first form asked only whether the stretch lay on the answer's own chain. It was sound, but one lost object breaks a chain for good, and such a station was then read whole for its last row.
+A read now fetches the first batch or sheet of each chain, whose life names the chain before. That also spares a wiped station the walk through its present era.
+
+**The price** falls on stations that use several priorities. A log whose last write lies far back is read until it ends, or until the other log has been read back to that write. With an index, only sheets that may have the name are read. We did not measure that.
+
+## Seeds that passed for no known reason
+
+Four seeds of `blindmesh-histories --lazy` had failed, and then passed with no mend (`skim1`). A change to the watcher had given them other stories.
+We built `2ea332e7f`, on which all four fail, and added only the reader's mends. Seeds 71535, 71721 and 71755 were the fault of folds that `777d6ea6d` mends. Seed 71444 was a bug of its own, and is the first row below.
+Four seeds of `--without-clocks --lazy`, from 120000037, were found on a branch that lacked `777d6ea6d`. They pass on the commit that merged it.
+
+So a seed is a poor test of a reader. The histories of this page are written out in `testing/histories/src/unproved.rs`.
+
+## What new seeds found
+
+| Seed | A lazy read, beside the whole catalog's | Cause and mend |
+|---|---|---|
+| 71444, on `2ea332e7f` | It had no warning of a conflict. | Rows that are saved twice are judged by the first save's past, and the excerpt went by the second's. It now looks for a first save, if the disk has heard of another. |
+| 131000281 | Its listing warned of a later fold than the first. | The lives that tie two versions to one disk were in sheets with other names. Those are now read. |
+| 130000586, `--without-clocks` | It listed one more file. | Two disks ended one lineage at one ordinal, and the catalog kept whichever came first. It now keeps both. |
+| 132000106, `--forgetful` | It had no warning of a conflict. | It skipped what was older than a renamed file's start, though the file's end did not reach that start. |
+
+`--forgetful` is new. It has one life in five name nothing, and half of those begin a new chain.
