@@ -48,5 +48,6 @@ So a seed is a poor test of a reader. The histories of this page are written out
 | 131000281 | Its listing warned of a later fold than the first. | The lives that tie two versions to one disk were in sheets with other names. Those are now read. |
 | 130000586, `--without-clocks` | It listed one more file. | Two disks ended one lineage at one ordinal, and the catalog kept whichever came first. It now keeps both. |
 | 132000106, `--forgetful` | It had no warning of a conflict. | It skipped what was older than a renamed file's start, though the file's end did not reach that start. |
+| 132000324, `--forgetful` | It had no warning of a loss. | A stolen gateway's log had a trusted twin, which a sheet hid. Positions were then taken to show that the loss was earlier. |
 
 `--forgetful` is new. It has one life in five name nothing, and half of those begin a new chain.

@@ -105,6 +105,8 @@ impl Log {
         let mut reading = Reading { rest: sheets.chain(tail).collect(), ..Reading::default() };
         if let Some(trusted) = trusted {
             let trusted = Outline::knowing(source, producer, Vec::new(), Vec::new()).with(&trusted).await?;
+            // A sheet may have a twin that is trusted, which the search below takes for suspect.
+            log.has_twins |= !trusted.twins.is_empty();
             // Its objects would be read from the batches beside it, which may be suspect.
             let stands_alone = |run: &Run| outline.twins.contains(&run.tip);
             let trusted = trusted.runs();
