@@ -89,8 +89,13 @@ impl Mesh<'_> {
 
     /// The lives whose disks had lost their trails, each with whether its cursor was lost too.
     fn forgetful_lives(&mut self) -> BTreeMap<Life, bool> {
-        let lives = self.record.lives.keys().filter(|_| self.record.forgets);
-        lives.filter_map(|&life| (self.dice.u32(..5) == 0).then(|| (life, self.dice.bool()))).collect()
+        let (record, mut forgetful) = (self.record, BTreeMap::new());
+        for &life in record.lives.keys().filter(|_| record.forgets) {
+            if self.one_in(5) {
+                forgetful.insert(life, self.dice.bool());
+            }
+        }
+        forgetful
     }
 
     fn one_in(&mut self, count: u32) -> bool {
