@@ -24,14 +24,8 @@ pub(crate) fn standbys(cx: &Cx, gateway: MachineId) -> Vec<ConnId> {
     let mut ranked = contenders(cx, gateway);
     ranked.sort_by_cached_key(|(_, open)| (class(open), succession(cx, gateway, cx.me(), open.peer)));
     let alike = ranked.iter().take_while(|(_, open)| class(open) == class(ranked[0].1)).count();
-    if cx.roster.member(cx.me()).is_some_and(|me| me.site.is_none()) {
-        let near_rtt = cx.conns.near_rtt();
-        let is_far = |(_, open): &(ConnId, &Conn)| near_rtt < open.least_rtt && open.least_rtt < TOO_FAR;
-        if let Some(first_far) = ranked[..alike].iter().position(is_far)
-            && FAR_SHARE * ranked[..alike].iter().filter(|it| is_far(it)).count() >= alike
-        {
-            ranked[..=first_far].rotate_right(1);
-        }
+    if let Some(first_far) = first_far(cx, &ranked[..alike]) {
+        ranked[..=first_far].rotate_right(1);
     }
     let is_at_third_site = |(_, open): &(ConnId, &Conn)| {
         !share_site(cx.roster, open.peer, cx.me()) && !share_site(cx.roster, open.peer, ranked[0].1.peer)
@@ -40,6 +34,26 @@ pub(crate) fn standbys(cx: &Cx, gateway: MachineId) -> Vec<ConnId> {
         ranked[1..=1 + place].rotate_right(1);
     }
     ranked.into_iter().take(STANDBYS).map(|(conn, _)| conn).collect()
+}
+
+/// The standby that is far from us, if all these holders of a gateway's batch are our neighbours.
+pub(crate) fn far_standby(cx: &Cx, gateway: MachineId, holders: &[MachineId]) -> Option<ConnId> {
+    let near_rtt = cx.conns.near_rtt();
+    let is_near = |conn| cx.conns.get(conn).is_some_and(|open| open.least_rtt <= near_rtt);
+    let are_neighbours =
+        holders.iter().all(|&it| it == cx.me() || cx.conns.to_archive(it).is_some_and(is_near));
+    // Most meshes have none that is far, and need no ranking for each write.
+    first_far(cx, &contenders(cx, gateway)).filter(|_| are_neighbours)?;
+    standbys(cx, gateway).first().copied().filter(|&conn| !is_near(conn))
+}
+
+/// The place of the first that is far, if distance is all that we have to go by, and enough of them are.
+fn first_far(cx: &Cx, archives: &[(ConnId, &Conn)]) -> Option<usize> {
+    cx.roster.member(cx.me()).filter(|me| me.site.is_none())?;
+    let near_rtt = cx.conns.near_rtt();
+    let is_far = |(_, open): &(ConnId, &Conn)| near_rtt < open.least_rtt && open.least_rtt < TOO_FAR;
+    let are_enough = FAR_SHARE * archives.iter().filter(|it| is_far(it)).count() >= archives.len();
+    archives.iter().position(is_far).filter(|_| are_enough)
 }
 
 /// The archives that are worth ranking. While enough keepers answer, no other could be chosen.

@@ -196,6 +196,23 @@ fn the_first_standby_is_far_away_but_not_overseas() {
 }
 
 #[test]
+fn a_write_that_only_neighbours_have_signed_for_is_then_sent_to_a_far_archive() {
+    for far_ms in [20, 90] {
+        let mut scene = Scene::new();
+        let far = scene.partners[0].0.conn;
+        for (partner, _) in &scene.partners {
+            let ms = if partner.conn == far { far_ms } else { 20 };
+            scene.kit.conns.note_rtt(partner.conn, Duration::from_millis(ms));
+        }
+        scene.store_from(scene.gateway);
+        scene.commit();
+        scene.pushed().into_iter().for_each(|conn| scene.hear_receipt(conn));
+        assert!(matches!(scene.kit.sent(scene.gateway.conn)[..], [Message::Receipts { .. }]));
+        assert_eq!(scene.pushed(), Vec::from_iter((far_ms > 20).then_some(far)));
+    }
+}
+
+#[test]
 fn a_live_write_avoids_a_partner_whose_receipt_would_come_behind_a_fetch() {
     let mut scene = Scene::new();
     scene.store_from(scene.gateway);
