@@ -65,6 +65,7 @@ pub use excerpt::{Shortcuts, Want};
 pub use feed::{
     Arrived, Bookmark, Chosen, Feed, Given, Holding, Joint, MissingPart, Origin, RowTimes, Skimmer,
 };
+pub use fetch::archives::Archives;
 pub use fetch::pipeline::Step;
 pub use fetch::prefetch::AsOf;
 pub use file::{Contents, File, Stat, Target};

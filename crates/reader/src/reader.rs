@@ -16,8 +16,7 @@ use crate::catalog::secrecy::{Names, Secrecy};
 use crate::catalog::visibility::Visibility;
 use crate::content::evidence::Verdicts;
 use crate::excerpt::{Fetched, Kept, Shortcuts, View};
-use crate::fetch::by_id::Finder;
-use crate::fetch::hedge::Hedger;
+use crate::fetch::archives::Archives;
 use crate::fetch::opener::Opener;
 use crate::fetch::own::Own;
 use crate::fetch::prefetch::Prefetcher;
@@ -51,7 +50,7 @@ pub(crate) struct Parts {
     pub indexer: Arc<Indexer>,
     pub checker: Arc<Checker>,
     pub opener: Opener,
-    pub finder: Finder,
+    pub archives: Arc<Archives>,
     pub pins: Arc<Pins>,
     keys: KeyDuties,
     pub verdicts: Verdicts,
@@ -69,12 +68,8 @@ impl Reader {
     pub fn new(host: impl Host, signer: Signer, key: OpeningKey, folder: &Path, names: Names) -> Self {
         let secrecy = Secrecy::new(&key, names);
         let host = Arc::new(host);
-        let (network, line, engine) = (host.clone(), host.clone(), host.clone());
-        let hedger = Arc::new(Hedger::new(
-            move |archive| network.received_from(archive),
-            move || line.line_delay(),
-            move || engine.silences(),
-        ));
+        let archives = Arc::new(Archives::new(host.clone()));
+        let hedger = archives.hedger.clone();
         let locker = Arc::new(Locker::new(&folder.join("pins"), secrecy.clone()));
         let keyring = Arc::new(Keyring::new(host.clone(), signer.id(), key));
         let capsules = Arc::new(Capsules::new(&host, hedger.clone(), keyring.clone(), locker.clone()));
@@ -87,12 +82,11 @@ impl Reader {
             own,
             catalog::Catalog::stored_as(&catalog, secrecy.pages()),
         ));
-        let checker = Arc::new(Checker::new(&host, hedger.clone(), indexer.clone()));
+        let checker = Arc::new(Checker::new(&host, archives.clone(), indexer.clone()));
         let opener =
             Opener::new(host.clone(), capsules.clone(), ranges.clone(), indexer.clone(), checker.clone());
         let pins = Arc::new(Pins::new(&host, capsules.clone(), ranges.clone(), indexer.clone(), locker));
         let guest_manifests = GuestManifests::new(&host, hedger.clone(), keyring.clone(), signer.clone());
-        let finder = Finder::new(host.clone(), hedger.clone());
         let keys = KeyDuties::new(&host, hedger, keyring, capsules.clone(), signer);
         let verdicts = Verdicts::new(catalog.join("verdicts"));
         let parts = Parts {
@@ -109,7 +103,7 @@ impl Reader {
             indexer,
             checker,
             opener,
-            finder,
+            archives,
             pins,
             keys,
             verdicts,

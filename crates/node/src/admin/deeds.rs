@@ -9,7 +9,6 @@ use tokio::time::timeout;
 
 use super::unread::OPTIONAL_WAIT;
 use super::{Admin, Tally, names_of};
-use crate::unlisted::archives_in_reach;
 use crate::{MachineName, Result, StationName};
 
 /// Names are looked up for this many objects of a list. A thief can retract a hundred thousand.
@@ -140,7 +139,7 @@ impl Admin {
             (self.reader.get()?, BTreeSet::from_iter(ids.iter().copied().take(MAX_OBJECTS_NAMED)));
         let mut names = reader.names_of(wanted.clone()).await?;
         if names.len() < wanted.len()
-            && !archives_in_reach(&self.driver).is_empty()
+            && !self.archives.in_reach().is_empty()
             && self.driver.with_engine(|engine, _| engine.is_lazy())
         {
             // An id does not say whose station it is in.

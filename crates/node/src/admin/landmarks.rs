@@ -17,7 +17,6 @@ use tokio::time::{Instant, timeout_at};
 
 use super::Admin;
 use super::unread::OPTIONAL_WAIT;
-use crate::unlisted;
 
 /// How closely a run is named.
 #[derive(Clone, Copy)]
@@ -102,7 +101,9 @@ impl Admin {
             && self.driver.with_engine(|engine, _| engine.is_lazy())
         {
             let positions = end.saturating_sub(count as u64).max(run.start)..end;
-            return unlisted::batches(&self.driver, producer, run, positions)
+            return self
+                .archives
+                .shown(producer, run, positions)
                 .await
                 .iter()
                 .map(Batch::reference)

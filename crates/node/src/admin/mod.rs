@@ -33,6 +33,7 @@ use tokio::sync::{Mutex, RwLock};
 
 pub use admit::{Admission, Admitted};
 pub(crate) use authority::Authority;
+use blindmesh_reader::Archives;
 pub use blindmesh_reader::{Including, Salvage, Salvaged, SalvagedFile, SuspectFile, SuspectFiles};
 pub use blindmesh_unseal::RecoveryKey;
 pub use deeds::{DeedsOutline, NamedObject, Retrusted};
@@ -74,6 +75,8 @@ pub struct Described {
 #[derive(Clone)]
 pub struct Admin {
     reader: Arc<LazyReader>,
+    /// A reader that cannot be opened must not hold up a removal, so these are asked without it.
+    archives: Arc<Archives>,
     store: LocalStore,
     driver: Arc<Driver>,
     authority: Authority,
@@ -85,9 +88,23 @@ pub struct Admin {
 }
 
 impl Admin {
-    pub(crate) fn new(reader: Arc<LazyReader>, store: LocalStore, driver: Arc<Driver>) -> Self {
+    pub(crate) fn new(
+        reader: Arc<LazyReader>,
+        archives: Arc<Archives>,
+        store: LocalStore,
+        driver: Arc<Driver>,
+    ) -> Self {
         let (authority, cx) = (Authority::new(driver.clone()), driver.cx().clone());
-        Self { reader, store, authority, cx, driver, under_way: Arc::default(), removing: Arc::default() }
+        Self {
+            reader,
+            archives,
+            store,
+            authority,
+            cx,
+            driver,
+            under_way: Arc::default(),
+            removing: Arc::default(),
+        }
     }
 
     /// Waits for the changes that earlier commands had begun to write, even if those commands have gone.

@@ -12,7 +12,6 @@ use tokio::time;
 
 use super::unread::OPTIONAL_WAIT;
 use super::{Admin, AdminError, names_of};
-use crate::unlisted::archives_in_reach;
 
 impl Admin {
     /// A certain read shows only what is announced, and any three archives that are not heard may hold more.
@@ -36,7 +35,7 @@ impl Admin {
             Vec::from_iter(roster.archives().filter(|it| it.address.is_some() == listen).map(|it| it.id))
         };
         let (silent, _) = self.hear_from(&those(true), timeout).await;
-        let in_reach = &archives_in_reach(&self.driver);
+        let in_reach = &self.archives.in_reach();
         let unless_it_answers = |archive: MachineId| async move {
             let ask = || self.driver.ask(archive, Query::Runs(vec![self.id()], None));
             let answers = in_reach.contains(&archive)

@@ -20,7 +20,6 @@ use rangemap::RangeSet;
 
 use super::{Admin, AdminError};
 use crate::Result;
-use crate::unlisted::{archives_in_reach, batches_from};
 
 /// A removal waits this long for what would only make its plan more telling.
 pub(super) const OPTIONAL_WAIT: Duration = Duration::from_secs(10);
@@ -47,7 +46,7 @@ impl Admin {
     /// Learns what is announced of these producers. Its holders may all be dark, and then no have-list shows it.
     pub(super) async fn hear_of(&self, producers: &[MachineId]) -> AnnouncedRuns {
         self.list_batches_of(producers).await;
-        if producers.is_empty() || archives_in_reach(&self.driver).is_empty() {
+        if producers.is_empty() || self.archives.in_reach().is_empty() {
             return AnnouncedRuns::default();
         }
         let scope = Scope::Producers(producers.iter().copied().collect());
@@ -85,7 +84,7 @@ impl Admin {
         let mut runs = BTreeSet::from_iter(self.driver.with_engine(|engine, _| engine.runs_of(producer)));
         runs.retain(|run| self.last_unlisted(producer, run).is_some());
         let mut shown = Vec::new();
-        for archive in archives_in_reach(&self.driver) {
+        for archive in self.archives.in_reach() {
             let mut claimed = self.driver.with_engine(|engine, _| engine.claimed(archive, producer).to_vec());
             claimed.retain(|run| !runs.contains(run) && self.last_unlisted(producer, run).is_some());
             shown.extend(claimed.into_iter().take(MAX_TIPS).map(|run| self.if_shown(archive, producer, run)));
@@ -95,7 +94,7 @@ impl Admin {
     }
 
     async fn if_shown(&self, archive: MachineId, producer: MachineId, run: Run) -> Option<Run> {
-        let at = |position| batches_from(&self.driver, archive, producer, run, position..position + 1);
+        let at = |position| self.archives.shown_by(archive, producer, run, position..position + 1);
         let (first, last) = join(at(run.start), at(run.end - 1)).await;
         let (first, last) = (first.first()?, last.first()?);
         (first.first() == run.start && (last.end(), last.id()) == (run.end, run.tip)).then_some(run)
@@ -111,7 +110,7 @@ impl Admin {
         // A reader that cannot be opened must not hold up a removal.
         if has_more
             && self.driver.with_engine(|engine, _| engine.is_lazy())
-            && !archives_in_reach(&self.driver).is_empty()
+            && !self.archives.in_reach().is_empty()
             && let Ok(reader) = self.reader.get()
         {
             reader.list_batches_of([producer].into()).await;
@@ -134,7 +133,7 @@ impl Admin {
             return Ok(());
         }
         let mut runs = self.driver.with_engine(|engine, _| engine.runs_of(producer));
-        if !archives_in_reach(&self.driver).is_empty() {
+        if !self.archives.in_reach().is_empty() {
             let claimed = self.claims_of(producer);
             runs.retain(|run| claimed.contains(run));
         }
@@ -157,7 +156,7 @@ impl Admin {
 
     /// Whether an archive in reach has a run's last batch. Its positions do not show that, since a fork's other side has them too.
     pub(super) async fn is_tip_held(&self, producer: MachineId, run: Run) -> bool {
-        let (in_reach, last) = (archives_in_reach(&self.driver), run.end - 1);
+        let (in_reach, last) = (self.archives.in_reach(), run.end - 1);
         let mut claims = self.driver.with_engine(|engine, _| {
             let of_one =
                 |&archive: &MachineId| engine.claimed(archive, producer).iter().map(move |&it| (archive, it));
@@ -167,7 +166,7 @@ impl Admin {
         if claims.iter().any(|(_, theirs)| theirs.tip == run.tip) {
             return true;
         }
-        let ask = |(archive, theirs)| batches_from(&self.driver, archive, producer, theirs, last..run.end);
+        let ask = |(archive, theirs)| self.archives.shown_by(archive, producer, theirs, last..run.end);
         let shown = stream::iter(claims).map(ask).buffer_unordered(COPIES + 1);
         shown.any(|batches| ready(batches.first().is_some_and(|batch| batch.id() == run.tip))).await
     }
@@ -176,7 +175,7 @@ impl Admin {
     pub(super) async fn place_runs_of(&self, archives: &[MachineId]) {
         let place = |Unplaced { producer, run, candidates }| async move {
             let ask = |(archive, theirs)| async move {
-                (archive, batches_from(&self.driver, archive, producer, theirs, run.end - 1..run.end).await)
+                (archive, self.archives.shown_by(archive, producer, theirs, run.end - 1..run.end).await)
             };
             let mut shown = stream::iter(candidates).map(ask).buffer_unordered(COPIES + 1);
             let mut copies = 0;

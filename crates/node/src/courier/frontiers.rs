@@ -14,7 +14,6 @@ use minicbor::bytes::ByteVec;
 
 use super::Courier;
 use crate::threads::blocking;
-use crate::unlisted;
 
 const FRONTIERS_FILE: &str = "frontiers";
 const PRODUCERS_AT_ONCE: usize = 64;
@@ -33,7 +32,7 @@ impl Courier {
     /// An export begins. False if this archive keeps a share, and could not fetch the ends of all other logs.
     pub(super) async fn fetch_frontiers_beyond_share(&self) -> bool {
         !self.driver.with_engine(|engine, _| engine.is_partial())
-            || !unlisted::archives_in_reach(&self.driver).is_empty() && self.refresh_frontiers().await
+            || !self.archives.in_reach().is_empty() && self.refresh_frontiers().await
     }
 
     /// Fetches those that have changed, and says whether each has come. Whatever fails can cost a gateway's next versions a
@@ -67,7 +66,7 @@ impl Courier {
         for &run in runs.iter().filter(|run| run.is_last_among(&runs)) {
             let found = match saved.iter().find(|batch| batch.id() == run.tip) {
                 Some(batch) => vec![batch.clone()],
-                None => unlisted::batches(&self.driver, producer, run, run.end - 1..run.end).await,
+                None => self.archives.shown(producer, run, run.end - 1..run.end).await,
             };
             // If the link has gone, an earlier batch of the same run is better than none.
             let earlier = || saved.iter().find(|batch| run.positions().contains(&batch.first()));

@@ -12,6 +12,8 @@ mod upgrades;
 
 use std::sync::Arc;
 
+use blindmesh_reader::Archives;
+
 pub use export::Exported;
 pub use import::{Import, Imports};
 pub use report::{Imported, Problem};
@@ -31,6 +33,7 @@ pub struct Courier {
     saver: Option<Arc<Saver>>,
     orders: Orders,
     upgrades: Upgrades,
+    archives: Arc<Archives>,
     store: LocalStore,
     driver: Arc<Driver>,
 }
@@ -40,6 +43,7 @@ impl Courier {
         saver: Option<Arc<Saver>>,
         orders: Orders,
         upgrades: Upgrades,
+        archives: Arc<Archives>,
         store: LocalStore,
         driver: Arc<Driver>,
     ) -> Self {
@@ -47,6 +51,7 @@ impl Courier {
             importing: Arc::default(),
             dir: dir::CourierDir::of(&store),
             saver,
+            archives,
             orders,
             upgrades,
             store,

@@ -9,7 +9,7 @@ use blindmesh_roster::Roster;
 use blindmesh_seal::{Batch, BatchId, BatchRef, Head, MAX_POSITION, MachineId, ObjectId};
 use blindmesh_store::Run;
 use blindmesh_sync::limits::{QUERY_RANGE_BYTES, QUERY_RANGES};
-use blindmesh_sync::{Certainty, Query, Roll};
+use blindmesh_sync::{Certainty, Roll};
 use blindmesh_unseal::object_keys;
 use bytes::Bytes;
 use futures_util::future::{BoxFuture, join, join_all, try_join_all};
@@ -18,6 +18,7 @@ use tokio::task::unconstrained;
 
 use super::FEW_POSITIONS;
 use super::source::{Labelled, NoShortcut, OpenBatch, Source, Tried};
+use crate::fetch::archives::{Need, Unanswered, Whom};
 use crate::fetch::cache::Cache;
 use crate::fetch::object::{Located, Opened};
 use crate::fetch::ranges::Ciphertext;
@@ -26,7 +27,6 @@ use crate::keys::seeds::Effort;
 use crate::library::Address;
 use crate::reader::Parts;
 use crate::tasks::{ahead, at_once, blocking};
-use crate::whole::Unanswered;
 use crate::{Demand, Reader};
 
 /// No sheet or repack is longer, packed or not.
@@ -107,19 +107,14 @@ impl Remote {
     }
 
     async fn fetch_page(&self, producer: MachineId, run: Run) -> Tried<Vec<Batch>> {
-        let (query, mut useless) =
-            (Query::Batches { producer, run, positions: run.positions() }, BTreeSet::new());
+        let (archives, mut useless) = (&self.parts.archives, BTreeSet::new());
         loop {
-            let (archive, replied) = self.ask(producer, &run, &query, &useless).await?;
-            // Hashes alone would vouch for all but the last. But a librarian copies batches, signatures and all.
-            let (mesh, mut batches) = (self.roster.mesh(), Vec::<Batch>::new());
-            let verify =
-                move || Vec::from_iter(replied.into_iter().map_while(|it| Batch::verify(mesh, it).ok()));
-            for batch in blocking(verify).await {
+            let (whom, mut batches) = (Whom::Any(&[], Need::Needed), Vec::<Batch>::new());
+            let (archive, signed) =
+                archives.batches(producer, run, run.positions(), whom, &mut useless).await?;
+            for batch in signed {
                 let (id, end) = batches.last().map_or((Some(run.tip), run.end), |it| (it.prev(), it.first()));
-                if end <= run.start
-                    || (batch.producer(), Some(batch.id()), batch.end()) != (producer, id, end)
-                {
+                if (Some(batch.id()), batch.end()) != (id, end) {
                     break;
                 }
                 self.remember(&batch);
@@ -177,12 +172,12 @@ impl Remote {
         // A page is quicker than a search for a witness that is not there.
         if is_certain
             && self.is_near_a_piece(producer, &run)
-            && self.parts.checker.lacks_two_holders(producer, &run, position)
+            && self.parts.archives.lack_two_holders(producer, &run, position)
         {
             return Err(NoShortcut::Unfetched);
         }
-        let best = self.parts.checker.best_source(&last_of(producer, &run));
-        let ask = |but: Option<MachineId>| self.head_from_one(producer, run, position, but);
+        let best = self.parts.archives.best_for(producer, &run);
+        let ask = |but: Option<MachineId>| self.parts.archives.head(producer, run, position, but);
         let (first, mut second) = join(ask(None), ask(best)).await;
         let (archive, head) = first?;
         if second.as_ref().map_or(true, |(other, _)| *other == archive) {
@@ -192,7 +187,7 @@ impl Remote {
             Ok((_, same)) if same == head => Ok(head),
             Ok(_) => Err(NoShortcut::Unproved("two archives disagree on its history")),
             Err(_) if !is_certain => Ok(head),
-            Err(error) => Err(error),
+            Err(why) => Err(why.into()),
         }
     }
 
@@ -200,41 +195,6 @@ impl Remote {
     fn is_near_a_piece(&self, producer: MachineId, run: &Run) -> bool {
         let is_near = |it: &Run| it.end < run.end && run.end - it.end <= FEW_POSITIONS;
         self.runs_of(producer).iter().any(is_near)
-    }
-
-    async fn head_from_one(
-        &self,
-        producer: MachineId,
-        run: Run,
-        position: u64,
-        but: Option<MachineId>,
-    ) -> Tried<(MachineId, Head)> {
-        let (query, mut useless) = (Query::Head { producer, run, position }, BTreeSet::from_iter(but));
-        loop {
-            let (archive, mut replied) = self.ask(producer, &run, &query, &useless).await?;
-            let head = replied.pop().and_then(|bytes| Head::verify(self.roster.mesh(), bytes).ok());
-            match head
-                .filter(|it| it.producer() == producer && it.reference().positions().contains(&position))
-            {
-                Some(head) => return Ok((archive, head)),
-                None => useless.insert(archive),
-            };
-        }
-    }
-
-    async fn ask(
-        &self,
-        producer: MachineId,
-        run: &Run,
-        query: &Query,
-        useless: &BTreeSet<MachineId>,
-    ) -> Tried<(MachineId, Vec<Bytes>)> {
-        self.parts.checker.ask_for_batches(&last_of(producer, run), query, useless).await.map_err(|why| {
-            match why {
-                Unanswered::Lacked => NoShortcut::Unfetched,
-                Unanswered::PutOff => NoShortcut::PutOff,
-            }
-        })
     }
 
     async fn ciphertext(&self, &Address { batch, index, id, size, .. }: &Address) -> Tried<Bytes> {
@@ -345,7 +305,11 @@ impl Source for Remote {
     }
 }
 
-/// Stands for a run's last batch, where only its position matters.
-fn last_of(producer: MachineId, run: &Run) -> BatchRef {
-    BatchRef { producer, first: run.end - 1, count: 1, id: run.tip }
+impl From<Unanswered> for NoShortcut {
+    fn from(why: Unanswered) -> Self {
+        match why {
+            Unanswered::Lacked => Self::Unfetched,
+            Unanswered::PutOff => Self::PutOff,
+        }
+    }
 }

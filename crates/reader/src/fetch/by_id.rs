@@ -4,7 +4,6 @@
 //! producer is out. Nothing here shows that an id is missing: whatever is not found so is looked for in the logs.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use blindmesh_roster::Standing;
 use blindmesh_seal::{Batch, MachineId, ObjectId};
@@ -15,13 +14,14 @@ use futures_util::future::join;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::fetch::hedge::{Hedger, LATE, Verdict};
+use crate::fetch::archives::Archives;
+use crate::fetch::hedge::{LATE, Verdict};
 use crate::fetch::object::{Located, Opened};
 use crate::fetch::own::Unsent;
 use crate::fetch::ranges::Ciphertext;
 use crate::keys::guest::is_in_scope;
-use crate::whole::{Checker, POLL_INTERVAL};
-use crate::{Demand, Doubts, Network, Reader, Shortcuts};
+use crate::whole::POLL_INTERVAL;
+use crate::{Demand, Doubts, Reader, Shortcuts};
 
 /// What came of it.
 pub(crate) enum Direct {
@@ -45,18 +45,9 @@ impl From<Batch> for Found {
     }
 }
 
-pub(crate) struct Finder {
-    network: Arc<dyn Network>,
-    hedger: Arc<Hedger>,
-}
-
-impl Finder {
-    pub fn new(network: Arc<dyn Network>, hedger: Arc<Hedger>) -> Self {
-        Self { network, hedger }
-    }
-
+impl Archives {
     /// Asks each archive once. Those that are still connecting are waited for until `is_late`.
-    async fn find(&self, id: ObjectId, checker: &Checker, is_late: impl Fn() -> bool) -> Option<Found> {
+    async fn find(&self, id: ObjectId, is_late: impl Fn() -> bool) -> Option<Found> {
         let (roster, me) = (self.network.roster(), self.network.id());
         let query = Query::Find { id, guest: roster.is_guest(me).then_some(me) };
         let (tried, mut found) = (Mutex::new(BTreeSet::new()), None);
@@ -69,7 +60,7 @@ impl Finder {
             };
             let ask = |archive| {
                 tried.lock().insert(archive);
-                checker.ask_if_prompt(archive, query.clone())
+                self.ask_if_prompt(archive, query.clone())
             };
             let judge = |reply| {
                 let Reply::Found { batch, capsules, proof } = reply else { return Verdict::Elsewhere };
@@ -120,7 +111,7 @@ impl Reader {
             };
             let found = match at_hand {
                 Some(batch) => batch.into(),
-                None => parts.finder.find(id, &parts.checker, is_late).await?,
+                None => parts.archives.find(id, is_late).await?,
             };
             let (was_early, batch) = (calling.peek().is_none(), found.batch.clone());
             match self.open_found(found, &listed).await {

@@ -1,5 +1,6 @@
 //! From a name or an id to its plaintext: asking the archives, checking what they send, and opening it.
 
+pub(crate) mod archives;
 pub(crate) mod bases;
 pub(crate) mod by_id;
 pub(crate) mod cache;

@@ -4,15 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use blindmesh_roster::Standing;
-use blindmesh_seal::{BatchRef, MachineId, saturating_u32, saturating_usize};
+use blindmesh_seal::{BatchRef, MachineId};
 use blindmesh_store::Run;
 use blindmesh_sync::limits::COPIES;
 use blindmesh_sync::{Query, Reply, Roll};
-use bytes::Bytes;
 use futures_util::future::join_all;
 use rangemap::RangeSet;
 
-use super::{Checker, Demand, Doubt, Doubts, Need, Unanswered, claims, is_offline};
+use super::{Checker, Demand, Doubt, Doubts, claims, is_offline};
 
 /// A roll call that a read has made.
 pub(crate) struct Heard {
@@ -78,38 +77,6 @@ impl Checker {
         claimed
     }
 
-    /// Whether the have-lists show a run, and no two archives that answer have all of it from a position on.
-    pub fn lacks_two_holders(&self, producer: MachineId, run: &Run, position: u64) -> bool {
-        let claimers = |first: u64| {
-            let count = saturating_u32(saturating_usize(run.end - first));
-            self.network.claimers(&BatchRef { producer, first, count, id: run.tip })
-        };
-        let silences = self.network.silences();
-        claimers(position).iter().filter(|it| !silences.contains_key(it)).count() < 2
-            && !claimers(run.end - 1).is_empty()
-    }
-
-    pub fn best_source(&self, batch: &BatchRef) -> Option<MachineId> {
-        self.network.sources(Some(batch)).first().copied()
-    }
-
-    /// Asks any archive but the `useless` for batches of the run that ends at `last`.
-    pub async fn ask_for_batches(
-        &self,
-        last: &BatchRef,
-        query: &Query,
-        useless: &BTreeSet<MachineId>,
-    ) -> Result<(MachineId, Vec<Bytes>), Unanswered> {
-        // A head only saves the walk to it.
-        let need = if matches!(query, Query::Head { .. }) { Need::Optional } else { Need::Needed };
-        self.fetcher.ask_for((last, &[]), query, useless, need).await
-    }
-
-    /// Asks one archive what a read can do without.
-    pub async fn ask_if_prompt(&self, archive: MachineId, query: Query) -> Option<Reply> {
-        self.fetcher.ask_if_prompt(archive, query).await
-    }
-
     /// The runs that any archive claims, and that are not listed here.
     pub fn claimed_runs(&self, producer: MachineId) -> impl Iterator<Item = Run> + use<> {
         let runs = self.network.unlisted_claims(producer).into_iter().map(|(run, _)| run);
@@ -138,8 +105,7 @@ impl Checker {
         let mut replies = self.each_held_before(&asked, producer, time_ns).await;
         // One may lie, or have been refilled since.
         if majority(&replies) != held_by(2, &replies) {
-            let in_reach = self.network.reach().into_iter().filter(|(_, reach)| reach.can_be_asked());
-            let others = &BTreeSet::from_iter(in_reach.map(|(archive, _)| archive)) - &asked;
+            let others = &BTreeSet::from_iter(self.fetcher.archives.in_reach()) - &asked;
             replies.extend(self.each_held_before(&others, producer, time_ns).await);
         }
         let mut earlier = majority(&replies);
@@ -162,7 +128,7 @@ impl Checker {
         time_ns: u64,
     ) -> Vec<RangeSet<u64>> {
         let ask = |&archive: &MachineId| {
-            self.fetcher.hedger.ask_only(archive, async move {
+            self.fetcher.archives.hedger.ask_only(archive, async move {
                 claims::once_connected(&*self.network, archive).await?;
                 let reply =
                     self.network.ask(archive, Query::HeldBefore(producer, time_ns / 1_000_000_000)).await?;

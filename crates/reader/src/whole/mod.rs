@@ -40,7 +40,6 @@ pub(crate) use self::claims::POLL_INTERVAL;
 pub use self::demand::{Demand, Weight};
 pub use self::doubt::{Absence, Absent, Doubt, Doubts, Fold};
 use self::fetch::{Fetcher, Missed};
-pub(crate) use self::fetch::{Need, Unanswered};
 use self::holes::Losses;
 pub use self::holes::Untold;
 pub(crate) use self::holes::{Fate, Hole, Log, all_holes, doubts_about};
@@ -52,7 +51,7 @@ pub use self::write_off::Loss;
 pub(crate) use self::write_off::are_written_off;
 use crate::catalog::Snapshot;
 use crate::catalog::indexer::Indexer;
-use crate::fetch::hedge::Hedger;
+use crate::fetch::archives::Archives;
 use crate::keys::guest::{Uninvited, is_in_scope};
 use crate::resolve::layout::Lookup;
 use crate::{Error, Host, Logs, Network, Result, Store};
@@ -116,12 +115,12 @@ pub(crate) struct Checker {
 }
 
 impl Checker {
-    pub fn new(host: &Arc<impl Host>, hedger: Arc<Hedger>, indexer: Arc<Indexer>) -> Self {
+    pub fn new(host: &Arc<impl Host>, archives: Arc<Archives>, indexer: Arc<Indexer>) -> Self {
         let (network, store, logs) = (host.clone(), host.clone(), host.clone());
-        let roll_calls = RollCalls::new(network.clone(), hedger.clone(), None);
-        let hasty_calls = RollCalls::new(network.clone(), hedger.clone(), Some(AT_HAND_CALL));
+        let roll_calls = RollCalls::new(network.clone(), archives.hedger.clone(), None);
+        let hasty_calls = RollCalls::new(network.clone(), archives.hedger.clone(), Some(AT_HAND_CALL));
         let missed = MissedRuns::new(logs.clone());
-        let fetcher = Fetcher::new(network.clone(), logs.clone(), hedger);
+        let fetcher = Fetcher::new(archives, logs.clone());
         let losses = Losses::new(host);
         Self {
             network,
