@@ -119,8 +119,16 @@ fn a_lazy_read_of_a_stolen_gateway_takes_no_unread_part_for_a_gap_and_no_suspect
 
 /// Each of these once failed, with vouching.
 fn assert_lazy_reads_agree(seeds: &[u32]) {
+    assert_lazy_reads_agree_with(&[], seeds);
+}
+
+fn assert_lazy_reads_agree_with(flags: &[&str], seeds: &[u32]) {
     for seed in seeds {
-        let played = Command::new(HISTORIES).args(["--lazy", &format!("--replay={seed}")]).output().unwrap();
+        let played = Command::new(HISTORIES)
+            .args(flags)
+            .args(["--lazy", &format!("--replay={seed}")])
+            .output()
+            .unwrap();
         assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));
     }
 }
@@ -137,9 +145,17 @@ fn a_lazy_listing_reads_the_lives_that_show_a_file_to_be_folded() {
 
 #[test]
 fn a_lineage_that_two_disks_have_ended_at_one_ordinal_is_listed_alike_in_any_order_of_arrival() {
-    let played =
-        Command::new(HISTORIES).args(["--lazy", "--without-clocks", "--replay=130000586"]).output().unwrap();
-    assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));
+    assert_lazy_reads_agree_with(&["--without-clocks"], &[130_000_586]);
+}
+
+#[test]
+fn a_lazy_read_warns_of_half_a_row_in_a_file_that_was_saved_again() {
+    assert_lazy_reads_agree_with(&["--without-clocks"], &[133_000_686]);
+}
+
+#[test]
+fn a_lazy_read_warns_of_a_conflict_before_a_moved_files_start_and_of_a_loss_beside_a_trusted_twin() {
+    assert_lazy_reads_agree_with(&["--forgetful"], &[132_000_106, 132_000_324]);
 }
 
 #[test]

@@ -6,14 +6,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use blindmesh_seal::{EraId, MachineId, ObjectId, key_of_twin_note, name_before_aside};
+use blindmesh_seal::{Displaces, EraId, MachineId, ObjectId, key_of_twin_note, name_before_aside};
 use rangemap::RangeSet;
 
 use super::chains::Chains;
 use super::log::{LIFE_POSITIONS, Log, Unread};
 use super::rows::InPeriod;
 use super::times::Times;
-use crate::catalog::Object;
+use crate::catalog::{Object, displacement};
 use crate::library::{Line, Summary};
 use crate::resolve::conflict::Rivals;
 use crate::resolve::layout::{Layout, Parts};
@@ -311,12 +311,21 @@ impl Knowledge {
             let (first_save, history) = (rivals.first_save()?, files.snapshot.history(last.producer())?);
             // Conflicts are judged by this one's past, so the horizon may be no later, and must be in that past.
             let past = history.past_of(first_save.as_ref().unwrap_or(&last).dot, Follow::All);
-            self.find_horizon(last, &answer.value.layout, last_bytes, files, &mut grounds)?;
-            if let Some((horizon, first)) = grounds.horizon.as_mut().zip(first_save)
-                && (first.era(), first.ordinal()) < (horizon.era(), horizon.ordinal())
+            let mut floors = Vec::from_iter(first_save.map(Some));
+            // Only earlier parts show whether it ends in half a row, and a file that is saved again begins as a new one does.
+            let marks = last.details.part.and_then(|it| it.marks);
+            if marks.is_some_and(|it| it.ends_in_mid_row() && !it.ends_in_half_a_row())
+                && !files.had_grown_before(&last)?
             {
-                *horizon = first;
+                let overwrites = last.details.part.is_some_and(|it| displacement(it) == Displaces::Version);
+                floors.push(files.before(&last, |it| it.file_id() != last.file_id())?.filter(|_| overwrites));
             }
+            self.find_horizon(last, &answer.value.layout, last_bytes, files, &mut grounds)?;
+            floors.push(grounds.horizon.take());
+            grounds.horizon = floors
+                .into_iter()
+                .min_by_key(|it| it.as_ref().map(|it| (it.key.rank, it.ordinal())))
+                .flatten();
             grounds.horizon.take_if(|it| it.dot.is_some_and(|dot| !history.covers(&past, dot)));
         }
         Ok(grounds)

@@ -24,7 +24,7 @@ pub(crate) use dial::Dialler;
 pub use hedge::{Penalties, UsualWait};
 pub(crate) use lifecycle::{expire, replaced_by, role_of};
 pub(crate) use sightings::Sightings;
-pub(crate) use standbys::{far_standby, standbys};
+pub(crate) use standbys::{far_from, standbys};
 
 use crate::cx::Cx;
 use crate::statement::prefix;

@@ -24,7 +24,7 @@ pub(crate) fn standbys(cx: &Cx, gateway: MachineId) -> Vec<ConnId> {
     let mut ranked = contenders(cx, gateway);
     ranked.sort_by_cached_key(|(_, open)| (class(open), succession(cx, gateway, cx.me(), open.peer)));
     let alike = ranked.iter().take_while(|(_, open)| class(open) == class(ranked[0].1)).count();
-    if let Some(first_far) = first_far(cx, &ranked[..alike]) {
+    if let Some(&first_far) = far_places(cx, &ranked[..alike]).first() {
         ranked[..=first_far].rotate_right(1);
     }
     let is_at_third_site = |(_, open): &(ConnId, &Conn)| {
@@ -36,24 +36,32 @@ pub(crate) fn standbys(cx: &Cx, gateway: MachineId) -> Vec<ConnId> {
     ranked.into_iter().take(STANDBYS).map(|(conn, _)| conn).collect()
 }
 
-/// The standby that is far from us, if all these holders of a gateway's batch are our neighbours.
-pub(crate) fn far_standby(cx: &Cx, gateway: MachineId, holders: &[MachineId]) -> Option<ConnId> {
+/// An archive that is far from us, if all these holders of a gateway's batch are our neighbours. It is none that `is_late`.
+pub(crate) fn far_from(
+    cx: &Cx,
+    gateway: MachineId,
+    holders: &[MachineId],
+    is_late: impl Fn(ConnId) -> bool,
+) -> Option<ConnId> {
     let near_rtt = cx.conns.near_rtt();
     let is_near = |conn| cx.conns.get(conn).is_some_and(|open| open.least_rtt <= near_rtt);
-    let are_neighbours =
-        holders.iter().all(|&it| it == cx.me() || cx.conns.to_archive(it).is_some_and(is_near));
-    // Most meshes have none that is far, and need no ranking for each write.
-    first_far(cx, &contenders(cx, gateway)).filter(|_| are_neighbours)?;
-    standbys(cx, gateway).first().copied().filter(|&conn| !is_near(conn))
+    if !holders.iter().all(|&it| it == cx.me() || cx.conns.to_archive(it).is_some_and(is_near)) {
+        return None;
+    }
+    let archives = contenders(cx, gateway);
+    let far = far_places(cx, &archives).into_iter().map(|place| archives[place]);
+    let fit = far.filter(|&(conn, open)| !is_late(conn) && !open.is_thin && !open.is_crowded);
+    fit.min_by_key(|(_, open)| (open.is_being_checked(), succession(cx, gateway, cx.me(), open.peer)))
+        .map(|it| it.0)
 }
 
-/// The place of the first that is far, if distance is all that we have to go by, and enough of them are.
-fn first_far(cx: &Cx, archives: &[(ConnId, &Conn)]) -> Option<usize> {
-    cx.roster.member(cx.me()).filter(|me| me.site.is_none())?;
+/// The places of those that are far, if distance is all that we have to go by, and enough of them are.
+fn far_places(cx: &Cx, archives: &[(ConnId, &Conn)]) -> Vec<usize> {
     let near_rtt = cx.conns.near_rtt();
-    let is_far = |(_, open): &(ConnId, &Conn)| near_rtt < open.least_rtt && open.least_rtt < TOO_FAR;
-    let are_enough = FAR_SHARE * archives.iter().filter(|it| is_far(it)).count() >= archives.len();
-    archives.iter().position(is_far).filter(|_| are_enough)
+    let is_far = |open: &Conn| near_rtt < open.least_rtt && open.least_rtt < TOO_FAR;
+    let places = Vec::from_iter((0..archives.len()).filter(|&place| is_far(archives[place].1)));
+    let has_no_site = cx.roster.member(cx.me()).is_some_and(|me| me.site.is_none());
+    if has_no_site && FAR_SHARE * places.len() >= archives.len() { places } else { Vec::new() }
 }
 
 /// The archives that are worth ranking. While enough keepers answer, no other could be chosen.
