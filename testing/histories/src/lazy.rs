@@ -3,7 +3,7 @@
 //! A finished history's batches are signed, and reach an archive in their order. Meanwhile a librarian does its rounds, an
 //! admin retracts things, and the gateway may turn out to have been stolen.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
 use anyhow::{Error, Result, ensure};
@@ -57,7 +57,7 @@ impl Mesh<'_> {
             let indices = Vec::from_iter(batch.items().map(|item| index_of(&item.id)));
             self.objects.extend((batch.first()..).zip(indices.iter().copied()));
             let (after, record) = (&self.record.lives[&batch.dot().life], self.record);
-            let after = if forgetful.contains_key(&batch.dot().life) { &[][..] } else { after };
+            let after = if forgetful.contains(&batch.dot().life) { &[][..] } else { after };
             self.record.tell(format_args!(
                 "{indices:?} arrive at {}, in {:.6} after {:.6?}",
                 batch.first(),
@@ -87,15 +87,15 @@ impl Mesh<'_> {
         Ok(())
     }
 
-    /// The lives whose disks had lost their trails, each with whether its cursor was lost too.
-    fn forgetful_lives(&mut self) -> BTreeMap<Life, bool> {
-        let (record, mut forgetful) = (self.record, BTreeMap::new());
-        for &life in record.lives.keys().filter(|_| record.forgets) {
-            if self.one_in(5) {
-                forgetful.insert(life, self.dice.bool());
-            }
-        }
-        forgetful
+    /// The lives whose disks had lost their trails and their cursors.
+    fn forgetful_lives(&mut self) -> BTreeSet<Life> {
+        let record = self.record;
+        record
+            .lives
+            .keys()
+            .copied()
+            .filter(|_| record.forgets && self.one_in(5) && self.dice.bool())
+            .collect()
     }
 
     fn one_in(&mut self, count: u32) -> bool {
@@ -179,7 +179,7 @@ impl Mesh<'_> {
 }
 
 /// The record's batches in their order, each naming one that its disk could have signed just before it.
-fn signed(record: &Record, forgetful: &BTreeMap<Life, bool>) -> Vec<Batch> {
+fn signed(record: &Record, forgetful: &BTreeSet<Life>) -> Vec<Batch> {
     let (signer, mut drafts) = (Signer::new(GATEWAY(), ROSTER.mesh()), Vec::new());
     let item_at = |&at: &usize| item(at, &record.objects[at].label, record.objects[at].bytes.len(), &signer);
     for batch in &record.batches {
@@ -203,7 +203,7 @@ fn signed(record: &Record, forgetful: &BTreeMap<Life, bool>) -> Vec<Batch> {
         let draft = &drafts[index];
         let own = Dot::own(draft.capsule, draft.first_link);
         let had_saved = |dot: Dot| {
-            let earlier = record.lives[&own.life].iter().filter(|_| forgetful.get(&own.life) != Some(&true));
+            let earlier = record.lives[&own.life].iter().filter(|_| !forgetful.contains(&own.life));
             earlier.chain([&own]).any(|it| !it.is_heard && it.includes(dot))
         };
         let before = batches.iter().flatten().filter(|it| it.end() == draft.first && had_saved(it.dot()));

@@ -99,7 +99,7 @@ struct Args {
     /// Also compare the reads that skip history, or go by a manifest, with those that do not
     #[arg(long)]
     lazy: bool,
-    /// For those reads, some starts have lost the note of the lives before them, or of the last batch too
+    /// For those reads, some starts have lost their notes of earlier lives and of the last batch
     #[arg(long, requires = "lazy")]
     forgetful: bool,
     /// Play only this seed, and tell its story

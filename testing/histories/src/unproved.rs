@@ -101,15 +101,6 @@ fn live_on(mesh: &mut Mesh, disk: &mut Disk) {
 }
 
 #[test]
-fn a_batch_that_names_the_last_proves_the_order_that_its_life_has_forgotten() {
-    let (mut mesh, mut disk) = long_after_a_first_version();
-    disk.restart(10, &[]);
-    live_on(&mut mesh, &mut disk);
-    mesh.save(&mut disk, None);
-    mesh.assert_conflict(false);
-}
-
-#[test]
 fn a_break_in_a_chain_does_not_make_a_read_fetch_all_of_it() {
     let (mut mesh, mut disk) = long_after_a_first_version();
     mesh.save(&mut disk, None);

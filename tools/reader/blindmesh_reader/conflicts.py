@@ -28,12 +28,6 @@ class History:
         self._after = {batch.capsule[:8]: chains[batch.capsule].after for batch in batches if batch.capsule in chains}
         self._starts = [(batch.ordinal, batch.capsule[:8]) for batch in batches]
         self._last_dots = {it.id: (it.capsule[:8], it.first_link + len(it.items), False) for it in proved}
-        by_id, goes_on_from = {batch.id: batch for batch in batches}, defaultdict(set)
-        for batch in (batch for batch in proved if batch.has_life):
-            prev, life = by_id.get(batch.prev), batch.capsule[:8]
-            if prev and (prev.end, prev.era_id) == (batch.first, batch.era_id) and prev.capsule[:8] != life:
-                goes_on_from[life].add((batch.first_link, (prev.capsule[:8], prev.first_link + len(prev.items), False)))
-        self._goes_on_from = dict(goes_on_from)
         saved = defaultdict(set)
         for batch in (batch for batch in proved if batch.has_life):
             for index, item in enumerate(batch.items):
@@ -170,8 +164,6 @@ class History:
             life, end, _ = dots.pop()
             if life not in past:
                 dots += [dot for dot in self._after.get(life, []) if with_heard or not dot.is_heard]
-            new = range(past.get(life, 0), min(end, self._split_at.get(life, end)))
-            dots += [dot for link, dot in self._goes_on_from.get(life, []) if link in new]
             past[life] = max(end, past.get(life, 0))
         return past
 

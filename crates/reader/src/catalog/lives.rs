@@ -3,12 +3,12 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use blindmesh_seal::{Dot, Life, MAX_BATCH_OBJECTS, MachineId};
+use blindmesh_seal::{Dot, Life, MachineId};
 use parking_lot::Mutex;
 use rusqlite::{Connection, OptionalExtension, params};
 
 use super::hashes::Entry;
-use super::{Arrival, eras, forks};
+use super::{Arrival, forks};
 use crate::resolve::versions::{Comeback, History, Story};
 use crate::{Error, Result};
 
@@ -31,9 +31,7 @@ pub(super) fn note_batch(
     // A thief can claim any link, and cannot make an object open under one that was used before the theft.
     if arrival.is_open() {
         forks::review(db, producer, arrival, &mut story, unwritten)?;
-        last_of_prev(db, producer, arrival, life)?.into_iter().for_each(|last| story.note_prev(link, last));
     }
-    note_prev_of_later(db, producer, arrival, (life, link))?;
     if story.places.len() > 1 {
         // A disk that shifts its positions may have signed the same objects again, in another era and elsewhere.
         let mut update = db.prepare_cached(
@@ -46,41 +44,7 @@ pub(super) fn note_batch(
     revise(db, producer, is_new)
 }
 
-/// The last object of the batch that this one names, if that is of the same era and another life.
-fn last_of_prev(db: &Connection, producer: i64, arrival: &Arrival, life: Life) -> Result<Option<Dot>> {
-    let Some((prev, era)) = arrival.prev.zip(arrival.era) else { return Ok(None) };
-    let mut select = db.prepare_cached(
-        "SELECT life, link + count, era FROM batches INDEXED BY batches_by_position
-        WHERE producer = ?1 AND first < ?2 AND first >= ?3 AND id = ?4 AND first + count = ?2 ORDER BY first DESC LIMIT 1",
-    )?;
-    let first = arrival.batch.first;
-    let params = params![producer, first, first.saturating_sub(MAX_BATCH_OBJECTS as u64), prev.as_bytes()];
-    let found: Option<(Option<i64>, Option<u32>, Option<i64>)> =
-        select.query_row(params, |row| row.try_into()).optional()?;
-    let Some((Some(other), Some(end), its_era)) = found else { return Ok(None) };
-    let last = Dot { life: other.cast_unsigned(), end, is_heard: false };
-    Ok(Some(last).filter(|it| it.life != life && its_era == Some(eras::era_column(era.id))))
-}
-
-/// The same from the other side, for the batches that came before the one that they name.
-fn note_prev_of_later(
-    db: &Connection,
-    producer: i64,
-    arrival: &Arrival,
-    (life, link): (Life, u32),
-) -> Result<()> {
-    let mut select = db.prepare_cached(
-        "SELECT life, link FROM batches INDEXED BY batches_by_position
-        WHERE producer = ? AND first = ? AND prev = ? AND era = ? AND life != ? AND is_open",
-    )?;
-    let (batch, era) = (&arrival.batch, arrival.era.map(|it| eras::era_column(it.id)));
-    let params = params![producer, batch.end(), forks::short(batch.id), era, life.cast_signed()];
-    let later = select.query_map(params, |row| row.try_into())?.collect::<Result<Vec<(i64, u32)>, _>>()?;
-    let last = Dot { life, end: link + batch.count, is_heard: false };
-    later.into_iter().try_for_each(|(life, link)| note_prev(db, producer, (life.cast_unsigned(), link), last))
-}
-
-/// From this link on, a life comes after this object of another.
+/// From this link on, a life comes after this object of another. Only an excerpt says so.
 pub(super) fn note_prev(db: &Connection, producer: i64, (life, link): (Life, u32), last: Dot) -> Result<()> {
     let mut story = story(db, producer, life)?.ok_or(Error::CatalogDamaged)?;
     story.note_prev(link, last);

@@ -1,7 +1,8 @@
 //! The order that a chain of batches proves across the stretches that an excerpt lacks.
 //!
 //! Within an era, each batch comes after the one that it names. So each that is read comes after all that are read before
-//! it on its chain, whatever lives lie between them.
+//! it on its chain, whatever lives lie between them. But a thief can sign honest objects again in any order, so a suspect
+//! batch proves nothing, and the laptop's own catalog, which knows nothing of trust, goes by capsules alone.
 
 use std::collections::BTreeMap;
 
@@ -14,15 +15,19 @@ use crate::catalog::Arrival;
 pub(super) struct Chains(BTreeMap<(BatchId, EraId, u64), [Dot; 2]>);
 
 impl Chains {
-    /// Takes in the batches of one stretch, in order. Returns the objects that now follow each other among those that
+    /// Takes in the trusted batches of one stretch, in order. Returns the objects that now follow each other among those that
     /// are read, the earlier first, where the catalog cannot see that.
-    pub fn take_in(&mut self, chain: BatchId, arrivals: &[Arrival]) -> Vec<[Dot; 2]> {
+    pub fn take_in<'a>(
+        &mut self,
+        chain: BatchId,
+        arrivals: impl Iterator<Item = &'a Arrival>,
+    ) -> Vec<[Dot; 2]> {
         let entry = |it: &Arrival| {
             let (era, (life, link)) = it.era.zip(it.link)?;
             let dots = [1, it.batch.count].map(|count| Dot { life, end: link + count, is_heard: false });
             Some(((chain, era.id, it.ordinals().start), dots))
         };
-        let (entries, mut pairs) = (Vec::from_iter(arrivals.iter().filter_map(entry)), Vec::new());
+        let (entries, mut pairs) = (Vec::from_iter(arrivals.filter_map(entry)), Vec::new());
         if let Some((&(key @ (_, era, _), [first, _]), &((_, last_era, ordinal), [_, last]))) =
             entries.first().zip(entries.last())
         {

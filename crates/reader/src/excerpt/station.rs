@@ -95,7 +95,9 @@ pub(crate) async fn excerpt_station(
             if want.since_ns().is_some() {
                 reading.arrivals.iter().for_each(|batch| known.times.take_in(batch, is_covered));
             }
-            let pairs = known.chains.take_in(chain, &reading.arrivals);
+            let suspect = &known.logs[&producer].suspect;
+            let trusted = reading.arrivals.iter().filter(|it| !suspect.contains_key(&it.batch.id));
+            let pairs = known.chains.take_in(chain, trusted);
             station.take_in(producer, reading, &mut known).await?;
             excerpt.join(producer, pairs).await?;
         }

@@ -1,7 +1,6 @@
 //! What one producer's capsules prove about the order in which its objects were saved.
 //!
-//! One object is earlier than another if the same life saved it first, or if a chain of capsules leads back to it. So does
-//! the batch that another of the same era names, which mends the chain where a disk has forgotten its last life.
+//! One object is earlier than another if the same life saved it first, or if a chain of capsules leads back to it.
 //! Eras and ordinals prove nothing. They only choose which version is read, and say where to look for the others.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -12,7 +11,7 @@ use minicbor::{Decode, Encode};
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
-/// A life goes on from one batch in each log, or from a few if its process was copied.
+/// A life is joined to one object in each log, or to a few as more is read.
 const MOST_GONE_ON_FROM: usize = 16;
 
 /// Why another version of a name may matter as much as the one that was read.
@@ -86,7 +85,7 @@ pub(crate) struct Story {
     /// Whether any two of its batches overlap, or have their links in another order than their positions.
     #[n(8)]
     pub is_tangled: bool,
-    /// The batches of other lives that its own go on from: the link from which it does, and their last objects.
+    /// In an excerpt, the objects that lie before it on its chains, beyond lives that are unread: each with the link from which it follows.
     #[n(9)]
     pub goes_on_from: BTreeSet<(u32, Life, u32)>,
 }
@@ -140,7 +139,7 @@ impl Story {
         }
     }
 
-    /// Its batch that begins with this link names one of the same era that ends with this object.
+    /// From this link on, it comes after this object.
     pub fn note_prev(&mut self, link: u32, last: Dot) {
         self.goes_on_from.insert((link, last.life, last.end));
         if self.goes_on_from.len() > MOST_GONE_ON_FROM {
@@ -452,7 +451,7 @@ mod tests {
     }
 
     #[test]
-    fn a_batch_comes_after_the_one_that_it_names_though_its_life_has_forgotten_that() {
+    fn a_life_reaches_what_an_excerpt_has_joined_it_to_from_that_link_on() {
         let mut all = stories(&[(1, &[]), (2, &[own(1, 10)]), (3, &[]), (4, &[own(3, 10)])]);
         all.get_mut(&3).unwrap().note_prev(4, own(2, 6));
         assert!(
