@@ -172,7 +172,7 @@ Each page begins with its status: current, replaced by another page, replaced in
 | [A real doubt exits 3](real-doubts.md) | One weight for each doubt, for commands, S3 and Python |
 | [The reader on the roll call](certain-reads.md) | What a read fetches, what a missing run stops, and the real reader in the simulator |
 | [A read waits only for what it needs](reads-wait-for-less.md) | Archives find ids, one record of silence, and a storm's log fetched in pieces |
-| [What a read may skip](what-a-read-may-skip.md) | A batch's `prev` is proof of order, and an excerpt takes no ordinal for one |
+| [What a read may skip](what-a-read-may-skip.md) | An excerpt takes no ordinal for proof of order, and why no catalog may go by a batch's `prev` |
 | [An attack on the quicker reads](attack-on-quicker-reads.md) | What a tester tried against the shortcuts, what held, and two doubts that a read by id dropped |
 | [Whole answers](whole-answers.md) | One test for every read: ask all but two archives, and stop only for what is known to be missing |
 | [One answer](one-answer.md) | One function decides what a name reads as, and its doubts cannot be left behind |

@@ -13,7 +13,7 @@ the gateway if the roster alone would give others. That is at most three names, 
 | Against losing a region whose sites are not declared | |
 |---|---|
 | Let further copies flow during the storm | That [costs the drain](first-copies-first.md), and saves no upload that is under way. Argued. |
-| Hurry one fourth copy to a far archive | A third more bytes between archives, and it saves none that is under way either. Argued. |
+| Hurry one fourth copy to a far archive | A third more bytes between archives, and it saves none that is under way either. Argued, and [later built](reads-wait-for-less.md#the-refused-reads) for batches that only neighbours have signed for. |
 | **One standby is far away** | No more bytes. A backlog's receipts come later by the difference in round trips. Live writes still go to the nearest. |
 
 One run each, on a busy machine, with carriers in the second too:

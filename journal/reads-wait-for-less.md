@@ -98,11 +98,36 @@ Our own time limit ended that run by name after it had converged, so it has no f
 
 The medians are under three of the shortest round trips, which are 50 and 54 ms. The times leave out the refused reads, so the longest read by id flatters the new build.
 
+## The refused reads
+
+We guessed that a shortcut gave up too soon. It was no fault of the reader's. Each refused object had all three of its copies on the four archives that had gone dark.
+
+A live write goes to the nearest archives, which here are those four, and no other fetches it while uploads arrive. `412e7ab7` placed copies alike: in one traced run of each build, 422 and 1,931 objects had only those signers.
+But its archives then asked the gateways for whatever no live archive had, and [darkness now sends nothing again](asking-what-is-lost.md). Each figure below is one run of `by-id.toml`, or of a shorter form of it, on a host whose load was over 100.
+
+| Build | Objects with no live copy |
+|---|---|
+| `412e7ab7` | 0, 0, 40, 50 |
+| The same, with the gateways cut off too | 262 |
+| Before the mend | 285, 288, 300, 1,851, 2,604 |
+FIRSTFORM
+
+**The mend** is one that [was once only argued](placing-first-copies.md). If all three signers are neighbours, and a quarter of the archives are far, the first archive then sends a far one the batch too. Nobody waits for that, and the far archive would have fetched it later.
+To make the third signer a far one would have added its round trip to every live write.
+
+It rests on distances, which come from a few heartbeats. On a starved host they are noisy, and an archive may find none that is far. That is our guess for the runs with over 500, in which whole backlogs of one or two gateways stayed among neighbours.
+Declared sites do not depend on it. And if a third go dark at random, about one object in fifty that has only three copies has none in reach, whatever the placement.
+
+The slowest reads had two causes. An id that no archive finds has the laptop list every station, which slowed its other reads for seconds. And in runs with no such id, most reads of over a second came 25 to 29 s into the storm, which is when archives begin to fetch further copies. Neither is mended.
+
+## One way to fetch a log
+
+`fetch/archives.rs` now builds every query for batches, chooses the archives and checks the signatures, for listings, excerpts, the admin and couriers. It needs no key and no catalog, so a reader that cannot be opened holds up no removal.
+A review had hoped to save 1,700 lines. It saved none: the modules that it named mostly decide what to fetch, and what a hole means, and those rules differ.
+
 ## What stays open
 
 - The target is a median of three round trips and a p99 of one second, at 100 reads a second. The p99 was over that in four of five runs, and `churn` and `rough-storm` have not been played.
-- Three or four reads by id are refused in each run, where the last release refused none. We have not traced them.
 - The run by name at 100 reads a second was not traced. Its tail may be the starved host, or reads of one station queueing for its turn at the catalog.
 - At 15 a second, the slowest reads left were of two kinds. Some waited 0.85 s for an archive that had just frozen with a batch of their station. Others walked an excerpt to an old file of a station with no manifest.
 - Capsules could come with their batches, as they do for `Find`. That would save a read by name one round trip.
-- Logs are still fetched in two ways, by `whole/fetch.rs` for the store and by `excerpt/remote.rs` for one read. They now share the choice of archives, and no more.

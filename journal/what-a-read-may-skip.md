@@ -22,10 +22,16 @@ There are three ways in which the two differed.
 | Fetch a capsule for every life that is skipped | A read would cost what the history does, for each restart. |
 | Begin a new era when the note is lost | It mends no stored data, and a backlog is signed in the new era too. |
 | Have each capsule name the first life of its unbroken line | No stored capsule has that, so every old station would lose its shortcuts. |
-| **Count a batch's `prev` as proof within an era, in every reader** | Chosen. It is signed already, and is just what a skipped chain can show without being read. |
+| Count a batch's `prev` as proof within an era, in every reader | Built, and taken out again. See below. |
+| **Ask for lives' proof between chains, and go by `prev` only along one** | Chosen. |
 
-So there is now one rule. A stretch may be skipped only if the answer reaches it, by the same test that finds conflicts. The excerpt tells its catalog which of the batches that it has read lie on one chain (`excerpt/chains.rs`).
+A stretch may now be skipped only if the answer reaches it, by the same test that finds conflicts. The excerpt tells its own catalog which of the trusted batches that it has read lie on one chain (`excerpt/chains.rs`).
 Between eras `prev` proves nothing, since a disk that shifts its positions names another disk's batch.
+
+**One difference remains, in the third history.** The whole catalog raises its false alarm, which is one of `H88`'s, and a read that skips the break rightly does not.
+We first ended that alarm too, by having every reader count `prev`. All the tests of reads passed, and two tests of cut-offs failed: the admin trusted a forgery.
+A capsule is fixed before a theft, but a thief can sign honest objects again behind any batch. Suspect batches could then have reordered trusted versions as well. The catalog's lives know nothing of trust, so the rule cannot go there as it stands.
+The patch is `experiments/reads/prev-as-proof.patch`.
 
 Our first form asked only whether the stretch lay on the answer's own chain. It was sound, but one lost object breaks a chain for good, and such a station was then read whole for its last row.
 A read now fetches the first batch or sheet of each chain, whose life names the chain before. That also spares a wiped station the walk through its present era.
@@ -49,5 +55,6 @@ So a seed is a poor test of a reader. The histories of this page are written out
 | 130000586, `--without-clocks` | It listed one more file. | Two disks ended one lineage at one ordinal, and the catalog kept whichever came first. It now keeps both. |
 | 132000106, `--forgetful` | It had no warning of a conflict. | It skipped what was older than a renamed file's start, though the file's end did not reach that start. |
 | 132000324, `--forgetful` | It had no warning of a loss. | A stolen gateway's log had a trusted twin, which a sheet hid. Positions were then taken to show that the loss was earlier. |
+| 133000686, `--without-clocks` | It did not say that a file may end in half a row. | That warning needs two earlier saves of the file, and this one was saved again from its start, under a new name. An unended last line now has the read look for those. For a file that overwrites another, it looks back only as far as that one. |
 
-`--forgetful` is new. It has one life in five name nothing, and half of those begin a new chain.
+`--forgetful` is new. It has one life in ten name nothing, and begin a new chain.
