@@ -103,19 +103,22 @@ The medians are under three of the shortest round trips, which are 50 and 54 ms.
 We guessed that a shortcut gave up too soon. It was no fault of the reader's. Each refused object had all three of its copies on the four archives that had gone dark.
 
 A live write goes to the nearest archives, which here are those four, and no other fetches it while uploads arrive. `412e7ab7` placed copies alike: in one traced run of each build, 422 and 1,931 objects had only those signers.
-But its archives then asked the gateways for whatever no live archive had, and [darkness now sends nothing again](asking-what-is-lost.md). Each figure below is one run of `by-id.toml`, or of a shorter form of it, on a host whose load was over 100.
+But its archives then asked the gateways for whatever no live archive had, and [darkness now sends nothing again](asking-what-is-lost.md). Each figure below is one run of `by-id.toml`, or of a shorter form of it, mostly on a host whose load was over 100.
 
 | Build | Objects with no live copy |
 |---|---|
 | `412e7ab7` | 0, 0, 40, 50 |
 | The same, with the gateways cut off too | 262 |
 | Before the mend | 285, 288, 300, 1,851, 2,604 |
-FIRSTFORM
+| A first form of the mend, which sent only to the far standby, and not if that was late | 0, 800, 1,193 |
+| With the mend, at a load of about 50 | 22 |
 
 **The mend** is one that [was once only argued](placing-first-copies.md). If all three signers are neighbours, and a quarter of the archives are far, the first archive then sends a far one the batch too. Nobody waits for that, and the far archive would have fetched it later.
 To make the third signer a far one would have added its round trip to every live write.
 
-It rests on distances, which come from a few heartbeats. On a starved host they are noisy, and an archive may find none that is far. That is our guess for the runs with over 500, in which whole backlogs of one or two gateways stayed among neighbours.
+In its one run, a test build refused one read of 2,874, and the p99 was 1.3 s. What was replicated in the last moment before the fault still has only three copies.
+
+The mend rests on distances, which come from a few heartbeats. On a starved host they are noisy, and an archive may find none that is far. That is our guess for the runs with over 500, in which whole backlogs of one or two gateways stayed among neighbours.
 Declared sites do not depend on it. And if a third go dark at random, about one object in fifty that has only three copies has none in reach, whatever the placement.
 
 The slowest reads had two causes. An id that no archive finds has the laptop list every station, which slowed its other reads for seconds. And in runs with no such id, most reads of over a second came 25 to 29 s into the storm, which is when archives begin to fetch further copies. Neither is mended.

@@ -58,3 +58,9 @@ So a seed is a poor test of a reader. The histories of this page are written out
 | 133000686, `--without-clocks` | It did not say that a file may end in half a row. | That warning needs two earlier saves of the file, and this one was saved again from its start, under a new name. An unended last line now has the read look for those. For a file that overwrites another, it looks back only as far as that one. |
 
 `--forgetful` is new. It has one life in ten name nothing, and begin a new chain.
+
+## What stays open
+
+The seeds were played while the mends came in, on the builds of the moment: 1,000 to the end with `--forgetful`, and over 2,100 more in runs that we stopped. No long run has been played on the last build.
+
+`blindmesh-histories --lazy --forgetful --replay 132001227` still fails (`skim2`). Both reads warn of a conflict, and only the whole catalog's also warns of a lost object. The log has five branches and a twin that names no `prev`. We have not traced it.
