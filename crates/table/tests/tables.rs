@@ -215,6 +215,15 @@ fn a_dated_row_comes_as_often_as_one_file_has_it_and_once_if_it_is_numbered() {
 }
 
 #[test]
+fn a_table_that_several_threads_spell_has_each_row_once_and_in_order() {
+    const ROWS: i64 = 90_000;
+    let every = |step| format!("time,n\n{}", String::from_iter((0..ROWS).step_by(step).map(row)));
+    let got = Memory::of(&[("gauge/a", &every(2)), ("gauge/b", &every(3)), ("gauge/c", &every(1))]).all();
+    let numbers = got.lines[1..].iter().map(|it| it.rsplit(',').next().unwrap().parse::<i64>().unwrap());
+    assert!(numbers.eq(0..ROWS));
+}
+
+#[test]
 fn a_correction_is_kept_beside_the_row_with_a_warning() {
     let got =
         Memory::of(&[("s/a", "time,n\n2027-01-04 10:00,1\n"), ("s/b", "time,n\n2027-01-04 10:00,2\n")]).all();
@@ -340,6 +349,22 @@ fn a_gap_that_a_retracted_file_leaves_is_said_to_be_retracted() {
         session.gaps(listing, mesh, output)
     });
     assert_eq!(got.unwrap().lines[1..], ["s,2027-01-01 02:15:00,a,2027-01-01 05:00:00,10,retracted"]);
+}
+
+#[test]
+fn both_times_of_a_gap_are_spelled_alike_in_json() {
+    let (mut memory, mut text) = (Memory::of(&[("s/a", &log(0..10)), ("s/b", &log(20..30))]), Vec::new());
+    let ask = |session: &mut Session, listing: &Listing, mesh: &mut Memory, _: &mut Output| {
+        let mut json = Output::new(Format::Json, &mut text);
+        let notes = session.gaps(listing, mesh, &mut json)?;
+        json.finish().map(|()| notes)
+    };
+    memory.ask(&period("", "2027-01-01T07:30"), ask).unwrap();
+    let text = String::from_utf8(text).unwrap();
+    assert!(
+        text.contains(r#""time":"2027-01-01T02:15:00","file":"a","until":"2027-01-01T05:00:00""#),
+        "{text}"
+    );
 }
 
 #[test]
