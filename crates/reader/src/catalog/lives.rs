@@ -40,9 +40,21 @@ pub(super) fn note_batch(
         )?;
         update.execute(params![producer, life.cast_signed()])?;
     }
-    let mut insert = db.prepare_cached("INSERT OR REPLACE INTO lives VALUES (?, ?, ?)")?;
-    insert.execute(params![producer, life.cast_signed(), encode(life, &story)])?;
+    keep(db, producer, life, &story)?;
     revise(db, producer, is_new)
+}
+
+/// From this link on, a life comes after this object of another. Only an excerpt says so.
+pub(super) fn note_prev(db: &Connection, producer: i64, (life, link): (Life, u32), last: Dot) -> Result<()> {
+    let mut story = story(db, producer, life)?.ok_or(Error::CatalogDamaged)?;
+    story.note_prev(link, last);
+    keep(db, producer, life, &story)?;
+    revise(db, producer, false)
+}
+
+fn keep(db: &Connection, producer: i64, life: Life, story: &Story) -> Result<()> {
+    let mut insert = db.prepare_cached("INSERT OR REPLACE INTO lives VALUES (?, ?, ?)")?;
+    Ok(insert.execute(params![producer, life.cast_signed(), encode(life, story)]).map(drop)?)
 }
 
 /// It counts among the producer's lives, so that it cannot go missing unnoticed.
