@@ -121,11 +121,9 @@ A gateway packs on one thread, so a second turn only let one upload's encryption
 `stress34` saves a million tiny files behind a hung link, three times. We had taken a release's code for 12 MiB, and never measured its whole peak. That was 27.9, 33.2 and 33.6 MiB after each outage, of which 16.7 were code.
 
 `heaptrack` showed 7 MB in the queue of saves, whose bound is 3 MiB. A queued object was counted at 384 bytes beside its body. Its list has spare room, and is copied as it grows and as it is written, which makes about three times its entry.
-**Counting that truly gained nothing:** the peak was then 33.9 MiB. The profile shows what is in use, and the peak was mostly holes. A drain left 12 MiB resident, and the next outage's large blocks have mappings of their own, so they came on top.
+**Counting that truly gained nothing:** the peak was then 33.9 MiB. A drain leaves 12 MiB resident, and the next outage's large blocks have mappings of their own, so they come on top. We took the 12 for holes in the heap.
 
-So a gateway now gives back its heap's free pages in each second in which it ticks. That needs no state and no timer. To do it only after a `sync` would miss the drains that nobody asked for. We did not time what it costs a flood.
+So we had a gateway [give back its heap's free pages](../experiments/trim-each-second.patch) in each second in which it ticks. With a fifth of the files, a debug build's peak beside its code went from 15.3 MiB to 11.4.
+**With all of them it was 11.2, 14.4 and 18.2 after each outage,** so something else grows too. And the tests of wiping look for plaintext in just those pages. We withdrew it.
 
-| A debug build, with a fifth of the files, MiB (single runs) | Whole peak | Beside its code |
-|---|--:|--:|
-| The queue counted truly, in two outages | 37.7 | 15.3 |
-| And free pages given back, in three | 34.0 | 11.4 |
+**The bound is still missed, by 2 MiB.** The script allows 20 MiB beside the code, where a release has room for 15. The next step is `heaptrack` over all three outages, at their full size.

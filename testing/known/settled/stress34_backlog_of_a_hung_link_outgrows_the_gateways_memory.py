@@ -2,7 +2,7 @@
 That broke P111.
 
 How the backlog is divided is luck, so there are three outages. With --control the archives refuse connections, so it stays one
-range. A debug build's code alone takes 22 MiB, so that is left out, and a release's is taken to be 12 of the 32.
+range. A debug build's code alone takes 22 MiB, so that is left out. A release's takes 17, so this bound is not the promised 32.
 """
 
 # Play: 1350 s, race, heavy
