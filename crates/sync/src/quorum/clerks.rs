@@ -34,14 +34,15 @@ impl Crowd {
 
 type Rank = (bool, bool, bool, MachineId);
 
-/// The lowest are the clerks. They send every announcement to every archive, so those that are declared fast come first, and thin lines last.
+/// The lowest are the clerks. They send every announcement to every archive, so thin lines come last.
+/// Those that are declared fast come after the others, since a storm's uploads already keep their processors busy.
 pub(super) fn rank(cx: &Cx, view: View, lists: &LiveLists, open: &Conn) -> Rank {
     rank_of(cx, lists, open.peer, view.follower.claims().is_last_choice(cx, open) || open.is_thin)
 }
 
 fn rank_of(cx: &Cx, lists: &LiveLists, archive: MachineId, is_unfit: bool) -> Rank {
     let is_fast = cx.roster.member(archive).is_some_and(|it| it.offer.is_fast);
-    (is_unfit || lists.leaves_out(archive), !listens(cx.roster, archive), !is_fast, archive)
+    (is_unfit || lists.leaves_out(archive), !listens(cx.roster, archive), is_fast, archive)
 }
 
 pub(super) fn include_us(cx: &Cx, view: View, lists: &LiveLists) -> bool {

@@ -151,7 +151,7 @@ fn calls_that_end_with_their_quorum_do_not_pile_up_announcements_for_an_archive_
 }
 
 #[test]
-fn archives_that_are_declared_fast_are_the_first_choice_for_clerks() {
+fn archives_that_are_declared_fast_are_left_to_take_uploads_and_others_are_clerks() {
     let (mut kit, calls) = (Kit::new(ARCHIVES[0]), RollCalls::default());
     let (follower, dialler) = (Follower::default(), Dialler::default());
     let view = View { follower: &follower, dialler: &dialler, is_roster_stored: true };
@@ -163,5 +163,5 @@ fn archives_that_are_declared_fast_are_the_first_choice_for_clerks() {
     let mut conns = Vec::from_iter(fast.iter().chain(&ARCHIVES[1..]).map(|name| kit.connect(name)));
     let (expected, cx) = (BTreeSet::from_iter(conns[..3].to_vec()), kit.cx());
     conns.sort_by_key(|&it| clerks::rank(&cx, view, &calls.knowledge.lists, cx.conns.get(it).unwrap()));
-    assert_eq!(BTreeSet::from_iter(conns[..3].to_vec()), expected);
+    assert_eq!(BTreeSet::from_iter(conns[conns.len() - 3..].to_vec()), expected);
 }
