@@ -61,6 +61,6 @@ So a seed is a poor test of a reader. The histories of this page are written out
 
 ## What stays open
 
-The seeds were played while the mends came in, on the builds of the moment: 1,000 to the end with `--forgetful`, and over 2,100 more in runs that we stopped. No long run has been played on the last build.
+The seeds were played while the mends came in, on the builds of the moment: 1,000 to the end with `--forgetful`, and over 2,100 more in runs that we stopped. With all the mends, 500 new seeds passed in each of three forms: plain, `--without-clocks` and `--forgetful`.
 
 `blindmesh-histories --lazy --forgetful --replay 132001227` still fails (`skim2`). Both reads warn of a conflict, and only the whole catalog's also warns of a lost object. The log has five branches and a twin that names no `prev`. We have not traced it.
