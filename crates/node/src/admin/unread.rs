@@ -175,15 +175,19 @@ impl Admin {
     pub(super) async fn place_runs_of(&self, archives: &[MachineId]) {
         let place = |Unplaced { producer, run, candidates }| async move {
             let ask = |(archive, theirs)| async move {
-                (archive, self.archives.shown_by(archive, producer, theirs, run.end - 1..run.end).await)
+                (
+                    archive,
+                    theirs,
+                    self.archives.shown_by(archive, producer, theirs, run.end - 1..run.end).await,
+                )
             };
             let mut shown = stream::iter(candidates).map(ask).buffer_unordered(COPIES + 1);
             let mut copies = 0;
             while copies < COPIES
-                && let Some((archive, batches)) = shown.next().await
+                && let Some((archive, theirs, batches)) = shown.next().await
             {
                 if batches.first().is_some_and(|batch| batch.id() == run.tip) {
-                    self.driver.with_engine(|engine, _| engine.note_shown(archive, run.tip));
+                    self.driver.with_engine(|engine, _| engine.note_shown(archive, run.tip, &theirs));
                     copies += 1;
                 }
             }
