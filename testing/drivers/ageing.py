@@ -33,7 +33,7 @@ from testing.drivers.common.usage import cpu_s, disk_mib, peak_rss_mib
 from testing.drivers.common.waiting import side_by_side, wait_until
 
 ROOT = Path(__file__).resolve().parents[2]
-PATIENCE_S = 600
+PATIENCE_S, QUIET_S = 600, 1
 REWRAP_PATIENCE_S = 3_600
 WORN_BATCHES = 140
 STATIONS, ROWS_A_FILE, DAY_S = 10_000, 4, 86_400
@@ -108,11 +108,15 @@ class Churn(Mesh):
         wait_until("three copies", lambda: gateway.status()["objects"]["unreplicated"] == 0, PATIENCE_S)
 
     def visit(self) -> tuple[int, float]:
-        """Starts the sleeper, and gives its bytes until it has the admin's roster, and then its peak."""
+        """Starts the sleeper, and gives its bytes until it has the admin's roster and is quiet, and then its peak."""
         self.start(self.sleeper)
         digest = self.admin.status()["roster"]["digest"]
         wait_until("the sleeper", lambda: self.sleeper.status()["roster"]["digest"] == digest, PATIENCE_S)
-        link = self.sleeper.status()["link"]
+        readings = [None, self.sleeper.status()["link"]]
+        while readings[-1] != readings[-2]:
+            time.sleep(QUIET_S)
+            readings.append(self.sleeper.status()["link"])
+        link = readings[-1]
         self.write(self.sleeper)
         peak = peak_rss_mib(self.sleeper)
         self.sleeper.stop()
@@ -126,6 +130,7 @@ def replace_a_gateway(mesh: Churn, usual: int) -> None:
     for _ in range(WORN_BATCHES):
         mesh.write(mesh.worn)
     mesh.worn.stop()
+    time.sleep(mesh.options.dead_for_s)
     mesh.admin.output("remove", "worn", "--yes", "--not-stolen")
     admit(mesh.admin, "gateway", [(mesh.node("heir"), [])], mesh.root / "ticket", "--replaces", "worn")
     mesh.settle()
@@ -275,6 +280,7 @@ def main() -> None:
     parser.add_argument("--programs", type=Path, default=ROOT / "target" / "release")
     parser.add_argument("--years", type=int, nargs="+", default=range(11), help="measures after each of these")
     parser.add_argument("--logs", type=int, default=1, help="how many busy logs each gateway has")
+    parser.add_argument("--dead-for-s", type=float, default=5, help="a gateway retired at once has more batches named")
     parser.add_argument("--storm", type=int, default=100, help="how many real gateways return with a backlog")
     options = parser.parse_args()
     with ExitStack() as cleanup:
