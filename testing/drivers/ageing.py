@@ -11,8 +11,9 @@ records as its admins would.
 `churn` ages one mesh. One gateway runs throughout, and another wakes once a year. Bytes are what a gateway counts on
 its link, both ways, beyond those of a usual visit. It begins with a real replacement, and ends with a theft.
 
-`work` makes a mesh of each age, in which all 10,000 stations have written one short file a year, under the keys and
-generations of their day. It then plays a storm, a laptop's theft with the rewrap of all that history, and reads.
+`work` makes a mesh of each age, in which all 10,000 stations have written a short file a year, under the keys and
+generations of their day. It then plays a storm, a laptop's theft with the rewrap of all that history, and reads
+without a librarian and with one.
 """
 
 import argparse
@@ -36,7 +37,7 @@ ROOT = Path(__file__).resolve().parents[2]
 PATIENCE_S, QUIET_S = 600, 1
 REWRAP_PATIENCE_S = 3_600
 WORN_BATCHES = 140
-STATIONS, ROWS_A_FILE, DAY_S = 10_000, 4, 86_400
+STATIONS, ROWS_A_FILE, ROWS_OF_LAST_FILE, DAY_S = 10_000, 4, 48, 86_400
 # The round trip in seconds, and bits a second.
 RADIO, LAPTOPS_LINK = (0.6, 256_000), (0.05, 20_000_000)
 BACKLOG_FILES, BACKLOG_FILE_BYTES = 20, 26 << 10
@@ -112,11 +113,10 @@ class Churn(Mesh):
         self.start(self.sleeper)
         digest = self.admin.status()["roster"]["digest"]
         wait_until("the sleeper", lambda: self.sleeper.status()["roster"]["digest"] == digest, PATIENCE_S)
-        readings = [None, self.sleeper.status()["link"]]
-        while readings[-1] != readings[-2]:
+        before, link = None, self.sleeper.status()["link"]
+        while link != before:
             time.sleep(QUIET_S)
-            readings.append(self.sleeper.status()["link"])
-        link = readings[-1]
+            before, link = link, self.sleeper.status()["link"]
         self.write(self.sleeper)
         peak = peak_rss_mib(self.sleeper)
         self.sleeper.stop()
@@ -184,7 +184,7 @@ class Work(Mesh):
         side_by_side(self.start, self.archives)
         for archive in self.archives:
             held = archive.lines("sync", "--timeout", f"{PATIENCE_S}s")[0]["objects"]["held"]
-            assert held == STATIONS * (years + 1) * ROWS_A_FILE, held
+            assert held == STATIONS * (years * ROWS_A_FILE + ROWS_OF_LAST_FILE), held
 
     def storm(self) -> Figures:
         """The gateways are running, with a backlog each, when their radios come back."""
@@ -219,10 +219,13 @@ class Work(Mesh):
             states = [archive.status() for archive in self.archives]
             return all(it["roster"]["generation"] == generation and it["access"]["to_rewrap"] == 0 for it in states)
 
-        self.start(self.admin)
         began = time.monotonic()
-        self.admin.output("remove", self.latest_laptop(), "--yes", "--trust-nothing")
-        removal_s, generation = time.monotonic() - began, self.admin.status()["roster"]["generation"]
+        self.start(self.admin)
+        # It first grants every generation to the other laptops, as admins would have done over the years.
+        assert self.admin.sync(PATIENCE_S)
+        stolen, asked = self.latest_laptop(), time.monotonic()
+        self.admin.output("remove", stolen, "--yes", "--trust-nothing")
+        removal_s, generation = time.monotonic() - asked, self.admin.status()["roster"]["generation"]
         wait_until("the rewrap", is_rewrapped, REWRAP_PATIENCE_S, poll_s=2)
         link = self.admin.status()["link"]
         return dict(
@@ -238,32 +241,42 @@ class Work(Mesh):
         return max(it["name"] for it in members if it["name"].startswith("analyst-") and not it["admin"])
 
     def reads(self) -> Figures:
-        """Each is by a new laptop, from its start. The first station's gateway has been replaced, but in year 0."""
-        link, figures = self.links([LAPTOPS_LINK]), {}
+        """The first station's gateway has been replaced, but in year 0."""
+        return (
+            self.read("stations", ["ls", "--shallow", "--json"], STATIONS + len(self.gateways))
+            | self.read("one_station", ["ls", "--names", "--json", "gateway-00000006/"], self.years + 1)
+            | self.read_last_rows("tail")
+        )
+
+    def library(self) -> Figures:
+        """So short a history gets no librarian unasked."""
+        began = time.monotonic()
+        self.admin.output("librarian", "appoint", self.admin.name)
+        self.admin.output("librarian", "update")
+        return dict(librarian_s=time.monotonic() - began) | self.read_last_rows("library_tail")
+
+    def read_last_rows(self, name: str) -> Figures:
+        return self.read(name, ["tail", "-n", "1", f"gateway-*/{self.last_file}"], STATIONS)
+
+    def read(self, name: str, words: list[str], lines: int) -> Figures:
+        """By a new laptop, from its start."""
+        link, laptop = self.links([LAPTOPS_LINK]), self.node(name.replace("_", "-"))
+        admit(self.admin, "analyst", [(laptop, [])], self.root / "ticket")
+        laptop.output("join", self.root / "ticket")
         link.up()
-        first = "gateway-00000006"
-        for name, words, lines in [
-            ("stations", ["ls", "--shallow", "--json"], STATIONS + len(self.gateways)),
-            ("one_station", ["ls", "--names", "--json", f"{first}/"], self.years + 1),
-            ("tail", ["tail", "-n", "1", f"gateway-*/{self.last_file}"], STATIONS),
-        ]:
-            laptop = self.node(name.replace("_", "-"))
-            admit(self.admin, "analyst", [(laptop, [])], self.root / "ticket")
-            laptop.output("join", self.root / "ticket")
-            began = time.monotonic()
-            self.start(laptop, "--proxy", link.proxies[0])
-            printed = laptop.output(*words).count(b"\n")
-            assert printed == lines, f"`{' '.join(words)}` gave {printed} lines"
-            figures[f"{name}_s"], figures[f"{name}_cpu_s"] = time.monotonic() - began, cpu_s([laptop])
-            figures[f"{name}_mb"] = laptop.status()["link"]["received"] / 1e6
-            laptop.stop()
-        return figures
+        began = time.monotonic()
+        self.start(laptop, "--proxy", link.proxies[0])
+        printed = laptop.output(*words).count(b"\n")
+        assert printed == lines, f"`{' '.join(words)}` gave {printed} lines"
+        figures = dict(s=time.monotonic() - began, cpu_s=cpu_s([laptop]), mb=laptop.status()["link"]["received"] / 1e6)
+        laptop.stop()
+        return {f"{name}_{unit}": figure for unit, figure in figures.items()}
 
 
 def work(options: argparse.Namespace, cleanup: ExitStack) -> None:
     for years in options.years:
         mesh, figures = Work(options, years, cleanup), Figures()
-        for step in [mesh.storm, mesh.theft, mesh.reads]:
+        for step in [mesh.storm, mesh.theft, mesh.reads, mesh.library]:
             figures |= step()
             print(f"year {years}: {figures}", flush=True)
         size = dict(year=years, capsules=STATIONS * (years + 1), archive_disk_mib=disk_mib(mesh.archives[0]))

@@ -46,6 +46,9 @@ struct Age {
     /// How many rows each of those files has, each in a batch of its own
     #[arg(long, default_value_t = 4)]
     rows: u64,
+    /// The same for the last
+    #[arg(long, default_value_t = 48)]
+    last_rows: u64,
 }
 
 struct History {
@@ -62,11 +65,12 @@ impl Age {
         year: u64,
     ) -> Result<()> {
         let (audience, written) = (roster.audience(), years.written.get_or_insert_default());
+        let rows = if year == self.years { self.last_rows } else { self.rows };
         for (key, profile) in &years.gateways {
             let new = || Gateway::new(Signer::new(key.clone(), roster.mesh()));
             let gateway = history.gateways.entry(profile.id).or_insert_with(new);
             let tips = written.entry(profile.id).or_default();
-            for row in year * ROWS_A_YEAR..year * ROWS_A_YEAR + self.rows {
+            for row in year * ROWS_A_YEAR..year * ROWS_A_YEAR + rows {
                 let (capsule, batch, bodies) = gateway.publish(&audience, self.start_s, row..row + 1)?;
                 let start = tips.first().map_or(batch.first(), |it| it.start);
                 tips.push(Tip { start, end: batch.end(), id: batch.id() });
