@@ -139,6 +139,7 @@ Each page begins with its status: current, replaced by another page, replaced in
 | [Group keys](group-keys.md) | Generations in a grow-only roster, and not MLS |
 | [The roster](roster.md) | Judging each record on its own past, cheaply |
 | [Stubs](stubs.md) | Retirements, and a try at gateways that skip what cannot concern them |
+| [Ten years, played](ten-years-played.md) | A storm, a theft and reads in an aged mesh, and the floors of a radio's bytes |
 | [Two floods](closing-what-was-restated.md) | A restatement closes what it has seen, and pasts share their memory |
 | [Room for ten years](turnover.md) | Whole records that weigh what they take, and short forms for the radio |
 | [An attack on retirements and stubs](attack-on-retirements.md) | How the finds were made, and what held |

@@ -368,8 +368,6 @@ There are also plots against [gateways](../docs/growth/gateways.svg) and [archiv
 
 Here 10,000 gateways, 120 archives and 60 laptops replace 551 machines a year. `python3 -m testing.drivers.ageing` signs those records, and gives them to six real processes on loopback, with no history and no storm. Each figure is one run, unless it is a range.
 
-![Costs against age](../docs/growth/ageing.svg)
-
 | | Aim | | |
 |---|--:|--:|---|
 | Years with no recovery phrase | 10 | 10 | Measured |

@@ -102,9 +102,13 @@ def by(column, name, label):
 
 
 def ageing():
-    rows = table.read(FOLDER / "ageing.csv")
+    rows, work = table.read(FOLDER / "ageing.csv"), table.read(FOLDER / "ageing-work.csv")
 
-    def fill(roster, radio, memory):
+    def fill(roster, radio, memory, storm, rewrap, tail):
+        for panel, column in [(storm, "storm_s"), (rewrap, "rewrap_mb"), (tail, "tail_mb")]:
+            series(panel, work, "year", column)
+        storm.axhline(float(work[0]["storm_floor_s"]), color="grey", linestyle=":", label="floor")
+        tail.axhline(40, color="grey", linestyle=":", label="target")
         series(roster, rows, "year", "roster_bytes", scale=1e-6)
         series(radio, [row for row in rows if row["year"] != "0"], "year", "sleepers_bytes", scale=1e-3)
         radio.axhline(100, color="grey", linestyle=":", label="target")
@@ -112,7 +116,8 @@ def ageing():
             series(memory, [row for row in rows if row["build"] == build], "year", "awake_mib", f"{build} build")
         memory.axhline(32, color="grey", linestyle=":", label="target")
 
-    titles = ["The roster, MB", "A year's sleep, kB of radio", "A running gateway's peak memory, MiB"]
+    titles = ["The roster, MB", "A year's sleep, kB of radio", "A running gateway's peak, MiB"]
+    titles += ["A storm's slowest gateway, s", "The rewrap of a file a year, MB", "Every station's last row, MB"]
     draw("ageing", "Ten years of a national fleet's churn", "Year", list(range(0, 11, 2)), titles, fill, log=False)
 
 
