@@ -24,14 +24,8 @@ pub(crate) fn standbys(cx: &Cx, gateway: MachineId) -> Vec<ConnId> {
     let mut ranked = contenders(cx, gateway);
     ranked.sort_by_cached_key(|(_, open)| (class(open), succession(cx, gateway, cx.me(), open.peer)));
     let alike = ranked.iter().take_while(|(_, open)| class(open) == class(ranked[0].1)).count();
-    if cx.roster.member(cx.me()).is_some_and(|me| me.site.is_none()) {
-        let near_rtt = cx.conns.near_rtt();
-        let is_far = |(_, open): &(ConnId, &Conn)| near_rtt < open.least_rtt && open.least_rtt < TOO_FAR;
-        if let Some(first_far) = ranked[..alike].iter().position(is_far)
-            && FAR_SHARE * ranked[..alike].iter().filter(|it| is_far(it)).count() >= alike
-        {
-            ranked[..=first_far].rotate_right(1);
-        }
+    if let Some(&first_far) = far_places(cx, &ranked[..alike]).first() {
+        ranked[..=first_far].rotate_right(1);
     }
     let is_at_third_site = |(_, open): &(ConnId, &Conn)| {
         !share_site(cx.roster, open.peer, cx.me()) && !share_site(cx.roster, open.peer, ranked[0].1.peer)
@@ -40,6 +34,34 @@ pub(crate) fn standbys(cx: &Cx, gateway: MachineId) -> Vec<ConnId> {
         ranked[1..=1 + place].rotate_right(1);
     }
     ranked.into_iter().take(STANDBYS).map(|(conn, _)| conn).collect()
+}
+
+/// An archive that is far from us, if all these holders of a gateway's batch are our neighbours. It is none that `is_late`.
+pub(crate) fn far_from(
+    cx: &Cx,
+    gateway: MachineId,
+    holders: &[MachineId],
+    is_late: impl Fn(ConnId) -> bool,
+) -> Option<ConnId> {
+    let near_rtt = cx.conns.near_rtt();
+    let is_near = |conn| cx.conns.get(conn).is_some_and(|open| open.least_rtt <= near_rtt);
+    if !holders.iter().all(|&it| it == cx.me() || cx.conns.to_archive(it).is_some_and(is_near)) {
+        return None;
+    }
+    let archives = contenders(cx, gateway);
+    let far = far_places(cx, &archives).into_iter().map(|place| archives[place]);
+    let fit = far.filter(|&(conn, open)| !is_late(conn) && !open.is_thin && !open.is_crowded);
+    fit.min_by_key(|(_, open)| (open.is_being_checked(), succession(cx, gateway, cx.me(), open.peer)))
+        .map(|it| it.0)
+}
+
+/// The places of those that are far, if distance is all that we have to go by, and enough of them are.
+fn far_places(cx: &Cx, archives: &[(ConnId, &Conn)]) -> Vec<usize> {
+    let near_rtt = cx.conns.near_rtt();
+    let is_far = |open: &Conn| near_rtt < open.least_rtt && open.least_rtt < TOO_FAR;
+    let places = Vec::from_iter((0..archives.len()).filter(|&place| is_far(archives[place].1)));
+    let has_no_site = cx.roster.member(cx.me()).is_some_and(|me| me.site.is_none());
+    if has_no_site && FAR_SHARE * places.len() >= archives.len() { places } else { Vec::new() }
 }
 
 /// The archives that are worth ranking. While enough keepers answer, no other could be chosen.
