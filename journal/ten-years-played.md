@@ -30,8 +30,8 @@ Each figure is one run, on loopback, of a release build of `f0bc8c03` without li
 | It lists one station's files | 2.0 s, 2.1 MB | | 3.8 s, 4.0 MB |
 | It gets every station's last row | 80 s, 91 MB | | 158 s, 180 MB |
 | Its processor for that | 47 s | | 99 s |
-| A librarian's first round, and that read after it | 467 s; 62 s, 89 MB | | Not done after ten minutes |
-| The largest archive's peak | 124 MiB | | 202 MiB, in the earlier run below |
+| A librarian's first round, and that read after it | 467 s; 62 s, 89 MB | | 624 s; 174 s, 247 MB |
+| The largest archive's peak | 124 MiB | | 205 MiB |
 
 Every gateway's backlog was replicated, and every read exited with 0 and gave the right number of lines. The rows themselves were not compared. We stopped year 5 after its theft, to spare the host.
 
@@ -39,7 +39,7 @@ An earlier build was played with four rows in the last file, where these have 48
 Its last rows took 63 s and 82 MB in year 0, 209 s and 138 MB in year 1, and 166 s and 186 MB in year 10. Its `remove` in year ten took 37 s, while the admin was still granting envelopes.
 
 **The drain's bytes do not age, and the reads do.** The last rows miss their aims of 30 s and 40 MB at every age, and cost twice as much in year ten. We did not find out why. By reading, a station that has had two gateways is read whole, and half of them have by then.
-With a file a day that would cost far more than here, unless a librarian spares it. Even year 0 takes more than the 65 MB of a mesh with no theft, probably since each capsule now comes with its rewrap.
+With a file a day that would cost far more than here. We had expected a librarian to spare it, but over so short a history it made the read dearer. Even year 0 takes more than the 65 MB of a mesh with no theft, probably since each capsule now comes with its rewrap.
 
 **Envelopes.** The admin of year ten had 16,500 to grant, and stopped at 12,951, because generations whose minters are out get only half the room ([K70](bugs/K70-envelopes-beyond-their-room.md)). No read suffered, since all had been rewrapped.
 
