@@ -63,5 +63,31 @@ The places alone saved about two fifths. With all of it, the same eight historie
 | 40008112, 40008121 | A log that never grew was copied and emptied. It was folded, and its marker was dropped. | It is carried into its copy. |
 | 40009166 | A line that did not look whole was not flagged, since its file was closed. | It is. |
 
-**How much went.** We had meant to delete 4,000 lines. Since `412e7ab7`, and without tests, the watcher outside its spool has lost about 1,310 lines and gained 970. The reader's naming and comparing have lost about 1,840 and gained 1,870.
-So the net is about 300. The rest is rule 3's guards, and the comparisons that keep an old warning from becoming a silence.
+**How much went.** We had meant to delete 4,000 lines. Sixteen files of guesses did go, with 3,065 lines, but as much came in their place. These are lines without tests, counted by folder.
+
+| | At `412e7ab7` | Now |
+|---|--:|--:|
+| The watcher, which has gained its spool | 10,629 | 10,713 |
+| The reader's naming, comparing and repeats | 3,271 | 3,691 |
+| Its feed | 2,227 | 1,676 |
+| `tail` | 1,635 | 1,834 |
+| The Python reader's places, rows and databases | 496 | 457 |
+| All | 18,258 | 18,371 |
+
+So the goal is missed: the code has grown by 113 lines, beside the new crates for `rows`. An earlier count here gave a net loss of 300, without the spool and the later mends.
+Our estimate had taken rule 3's guards for guesses that could go. But a renamed, copied, compressed or merged log was to list as before, and nothing that warned was to become silent. Those two demands keep nearly every line.
+
+**Could more go?** We put [a switch](../experiments/guesses-switched-off.patch) on each of 22 guesses that are left, turned them all off, and played the 310 settled scripts that name the watcher. Nine failed.
+Their names say which guess each missed, which we did not confirm one at a time. Four switches were also tried singly on the model's old seeds. The watcher's unit tests, the tests in `crates/cli` and the scripts' other variants were not run with any switch.
+
+| Guess | What showed | Verdict |
+|---|---|---|
+| A copy whose cursor rests, or that was deleted at once; a compressed copy that was saved first; a merge into an earlier part; a copy that is named after its log | The nine scripts, such as `crowd1`, `rows13`, `wire8`, `quay8` and `quay7` | They stay. |
+| An old backlog is compared with lesser eras; so is a file that its gateway had saved aside | One old seed each | They stay. |
+| A restored disk's first word under a name; the names of a copy's originals; an edited log's or recording's twin; a log that was put aside; a recording that is being filled in | Nothing | They stay. Each only adds a warning, so rows could be doubled in silence without it, and such seeds come about once in thousands. |
+| Another day with the same bytes; a stuck time; a file that has been away; a second log in one compressed file; a recording that grows by being rewritten | Nothing | They stay, since without them a file could be hidden, joined to another, or saved late. |
+| Which of two cards saw the folder last; a clock that went back; a namesake; readings that vary | Nothing | They could go without a wrong answer, with about 110 lines. But users would then have conflicts to settle after an ordinary change of cards, so they are not needless. |
+
+We had expected most of the 22 to fail a script. That fifteen failed none of these shows that these scripts are no proof that a guess is needless.
+The conflict between two disks of one era also looked needless once [each had a name](two-disks-in-one-era.md). It is still the only word of the other's rows if the greater end is retracted.
+A real cut needs another promise, such as that a log which is merged or compressed stays listed beside its copy, and that only `rows` has each row once.
