@@ -99,7 +99,7 @@ impl Stat {
 #[derive(Clone)]
 pub struct File {
     reader: Reader,
-    layout: Arc<Layout>,
+    pub(crate) layout: Arc<Layout>,
 }
 
 impl File {

@@ -12,6 +12,8 @@ use crate::{Demand, ReadError, Result, Target, Warn};
 pub struct Retraction {
     /// What may have the same bytes, and is not named.
     pub later: Later,
+    /// The listed names that it hides too, since they are other disks' branches of a file that it names.
+    pub branches: Vec<String>,
     objects: Vec<ObjectId>,
     named: Vec<(ObjectId, Option<(MachineId, u64)>)>,
     unplaced: Vec<ObjectId>,
@@ -26,6 +28,7 @@ impl Admin {
         let (mut objects, mut named, mut unplaced) = (Vec::new(), Vec::new(), Vec::new());
         let mut by_station = BTreeMap::<_, Vec<_>>::new();
         let (mut by_name, mut more) = (BTreeMap::<_, BTreeSet<_>>::new(), Vec::new());
+        let mut whole_files = Vec::new();
         for target in targets {
             // A warning gives the id, which may be that of a whole file, and so opens nothing.
             if let Some(id) = target.parse().ok().filter(|id| roster.is_undecided(id)) {
@@ -53,6 +56,7 @@ impl Admin {
                 // A record has room for one place with each id.
                 named.extend(positions.iter().map(|(&producer, &position)| (id, Some((producer, position)))));
                 unplaced.extend(positions.is_empty().then_some(id));
+                whole_files.extend((file.stat().file == Some(id)).then(|| file.clone()));
             }
         }
         for (station, names) in by_station {
@@ -74,7 +78,11 @@ impl Admin {
         let producers = named.iter().filter_map(|&(_, place)| Some(place?.0)).collect();
         let ids = named.iter().map(|&(id, _)| id).collect();
         let later = self.reader.get()?.demanding(Demand::AtHand).later_than(ids, producers).await?;
-        Ok(Retraction { later, objects, named, unplaced })
+        let mut branches = Vec::new();
+        for file in &whole_files {
+            branches.extend(self.reader.get()?.demanding(Demand::AtHand).other_branches_of(file).await?);
+        }
+        Ok(Retraction { later, branches, objects, named, unplaced })
     }
 
     /// What a name reads as, on facts that leave no later version unknown, and none passed over.
@@ -93,7 +101,7 @@ impl Admin {
 
     /// Signs it. It hides what is [later](Retraction::later) too only if it is `with_later`.
     pub async fn retract(&self, retraction: Retraction, with_later: bool) -> Result<Vec<ObjectId>> {
-        let Retraction { later, mut objects, mut named, unplaced } = retraction;
+        let Retraction { later, mut objects, mut named, unplaced, .. } = retraction;
         for Placed { id, to_retract, place } in later.into_values().flatten().filter(|_| with_later) {
             objects.push(id);
             named.push((to_retract, Some(place)));

@@ -5,13 +5,35 @@ use std::collections::{BTreeMap, BTreeSet};
 use blindmesh_seal::{Displaces, MachineId, ObjectId};
 
 use crate::catalog::{Key, Object};
+use crate::content::comparing::past_continuations;
 use crate::resolve::layout::Lookup;
-use crate::{Placed, Reader, Result};
+use crate::resolve::naming::Files;
+use crate::{File, Placed, Reader, Result, Whereabouts};
 
 /// The objects that are shown, under each full name, the latest last.
 pub type Later = BTreeMap<String, Vec<Placed>>;
 
 impl Reader {
+    /// The other names under which this file is listed, with the rows that other disks added to it.
+    pub async fn other_branches_of(&self, file: &File) -> Result<Vec<String>> {
+        let Some(last) = file.layout.last_part() else { return Ok(Vec::new()) };
+        let names = self.query(move |snapshot, visibility| {
+            let (files, mut names) = (Files { snapshot, visibility }, BTreeSet::new());
+            for span in files.spans_beside(last.key_of_file(), &last)? {
+                for end in files.ends_in(&span)?.iter().filter(|it| it.file_id() == last.file_id()) {
+                    names.extend(files.place_of(end)?.name(end).filter(|it| *it != last.key.name));
+                }
+            }
+            Ok(names)
+        });
+        let mut listed = Vec::new();
+        for name in names.await? {
+            let found = past_continuations(Whereabouts::Listed(name.clone()), self).await?;
+            listed.extend(found.names().contains(&name).then_some(name));
+        }
+        Ok(listed)
+    }
+
     /// The later versions of the objects or files of these producers that a retraction would name so, and whatever went as
     /// a change to one. It lists their whole logs.
     pub async fn later_than(

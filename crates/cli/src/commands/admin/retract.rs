@@ -86,6 +86,13 @@ impl Call for Retract {
                 );
                 caller.output.warn(&warning).await?;
             }
+            for name in &retraction.branches {
+                let warning = format!(
+                    "{name} is hidden too, since it is the same file, with rows that another card added. \
+                     To keep those, undo this, and retract only the wrong rows by their ids."
+                );
+                caller.output.warn(&warning).await?;
+            }
             (node.admin().retract(retraction, self.with_later).await?, true)
         };
         let report = change.deliver(Changed { ids, retracted }).await;
