@@ -471,3 +471,8 @@ fn a_twin_that_is_left_out_for_a_file_raises_no_alarm_there() {
 fn rows_that_were_saved_before_a_kill_stay_listed_though_their_log_is_emptied_as_they_are_saved_again() {
     assert_pass_with_vouching(&["--rows"], &[140_000_020]);
 }
+
+#[test]
+fn a_log_that_is_emptied_in_mid_row_is_no_table_that_is_written_whole() {
+    assert_pass_with_vouching(&["--rows"], &[151_002_033]);
+}

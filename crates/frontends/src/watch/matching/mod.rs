@@ -384,7 +384,7 @@ fn next_after(stranger: &Stranger, file: &Source, displaces: Displaces) -> io::R
 /// Whether both files end as a table does that is written whole. But the first may be a log that ended its line unseen, and
 /// was begun again. So a line that is shorter than the row before it counts only from the second overwriting on.
 fn ends_open_as(former: &Cursor, file: &Source, len: u64) -> io::Result<bool> {
-    if former.unended.is_none() || former.rows().is_none() {
+    if len == 0 || former.unended.is_none() || former.rows().is_none() {
         return Ok(false);
     }
     let shape = Shape::of(file, len)?;
