@@ -476,3 +476,8 @@ fn rows_that_were_saved_before_a_kill_stay_listed_though_their_log_is_emptied_as
 fn a_log_that_is_emptied_in_mid_row_is_no_table_that_is_written_whole() {
     assert_pass_with_vouching(&["--rows"], &[151_002_033]);
 }
+
+#[test]
+fn a_fold_warns_of_the_rows_that_an_earlier_card_gave_a_file_which_is_empty_on_the_last() {
+    assert_pass_with_vouching(&["--rows"], &[151_002_179]);
+}

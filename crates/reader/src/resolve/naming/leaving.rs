@@ -98,7 +98,7 @@ impl Files<'_> {
         self.snapshot.each_fold(name, folds.start, |file| {
             let spans = self.snapshot.spans_of(file)?;
             for span in spans.iter().filter(|span| span.name == name) {
-                for end in self.displaced_in(span, &spans)? {
+                for end in self.with_their_branches(self.displaced_in(span, &spans)?)? {
                     if end.part_end() > Some(0)
                         && matches!(self.place_of(&end)?, Place::Overwritten)
                         && let Some((next, _)) = self.successor(&end)?
@@ -112,6 +112,20 @@ impl Files<'_> {
             Ok(left > 0 && found.len() < enough)
         })?;
         Ok(found)
+    }
+
+    /// These parts, and then the other ends that their files have under the same name. A fold hides each disk's.
+    fn with_their_branches(&self, mut ends: Vec<Object>) -> Result<Vec<Object>> {
+        for end in ends.clone() {
+            for span in
+                self.spans_beside(end.key_of_file(), &end)?.iter().filter(|it| it.name == end.key.name)
+            {
+                let mut others = self.ends_in(span)?;
+                others.retain(|other| ends.iter().all(|it| it.key != other.key));
+                ends.extend(others);
+            }
+        }
+        Ok(ends)
     }
 
     /// Whether the part that says that its file was merged counts yet. Until it does, it says nothing.
