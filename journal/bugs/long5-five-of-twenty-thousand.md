@@ -7,9 +7,11 @@ The two mends below came after that run, and only about 120 seeds and the old on
 |---|---|--:|--:|--:|
 | None | From 150000000 | 12,000 | 2 | 2 |
 | `--rows` | From 151000000 | 4,000 | 3 | 1 |
-| `--rows --spool` | From 152000000 | 4,000 | 2 | 2 |
+| `--rows --spool` | From 152000000 | 4,000 | 2 | 1 |
 
-**Mended.** Both fail without long4's mends too.
+All seven fail without long4's mends too.
+
+**Mended.**
 
 | Seed | Fault | Fix |
 |---|---|---|
@@ -23,4 +25,4 @@ The two mends below came after that run, and only about 120 seeds and the old on
 | 150006820, 150011387 | A name reads as bytes that no file of that name ever had. | A file with an unended line was moved, and was then replaced or emptied. The line was saved under the new name, and we take it that it lacks the mark of half a row. |
 | 151003891, `--rows` | Two files that are aside share a row with no warning. | It was not traced. |
 | 152002817, `--rows --spool` | `done/0.csv` and `incoming/0.csv` share a row with no warning. | A log was moved after its folder had been put back, and the card was then put back again. We have not found which test passes it over. |
-| 152003889, `--rows --spool` | The table has six dated rows, and the judge counts five that have arrived. | It was not traced, and may be the judge's count. |
+| 152003889, `--rows --spool` | The table has six dated rows, and the judge counts five that have arrived. | It passes since the two mends. We did not trace it, so they may only have changed its story. |
