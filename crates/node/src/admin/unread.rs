@@ -175,8 +175,11 @@ impl Admin {
     pub(super) async fn place_runs_of(&self, archives: &[MachineId]) {
         let place = |Unplaced { producer, run, candidates }| async move {
             let ask = |(archive, theirs)| async move {
-                let batches = self.archives.shown_by(archive, producer, theirs, run.end - 1..run.end).await;
-                (archive, theirs, batches)
+                (
+                    archive,
+                    theirs,
+                    self.archives.shown_by(archive, producer, theirs, run.end - 1..run.end).await,
+                )
             };
             let mut shown = stream::iter(candidates).map(ask).buffer_unordered(COPIES + 1);
             let mut copies = 0;
