@@ -9,7 +9,7 @@ Its scripts drew their steps from a seed, and were too rough to keep. They found
 
 | Find | Now |
 |---|---|
-| A log that two cards had gone on with has two listed files. To retract it by its own name also hid the other, with rows that only that had, and nothing said so. The reverse is refused. `412e7ab7` does the same (`twig1`). | Its script in `testing/known` says how it stands. |
+| A log that two cards had gone on with has two listed files. To retract it by its own name also hid the other, with rows that only that had, and nothing said so. The reverse is refused. `412e7ab7` does the same (`twig1`). | `retract` names the other files that it hides. |
 | In two of five runs, one `put --wait` exited with 1 during an upgrade, and said that its data was saved. By reading, a restart waits for a save, and not for its confirmation. | The limits say so. |
 | `rows --gaps --json` spelled `time` with a `T`, and `until` with a space. We were told of this one. | Both have the `T`. |
 
@@ -25,6 +25,15 @@ Except for the standby's, each mesh had archives that only dial, and shares in i
 | [A waiting write](one-failure.md), at `0603049e` | Six writers on three gateways, with all four priorities and sizes from 40 bytes to 400 kB. Nine times, two of eight archives were killed or frozen together. Gateways were killed too. | A laptop read each confirmed write by name at once. At the end a new laptop read each by its id, with two archives dead and the gateways off. | 2, with 3,369 writes. None was wrong, refused or lost. The nine that failed had lost their own node. |
 | Rewraps and the scrub, at `0603049e` | Two laptops were removed in a row, with fourteen kills of laptops and archives, one archive asleep, and flipped bits in two archives' keys and segments. There were four priorities, and a replaced gateway. | Every archive verified in the end. A new laptop read all 56 files with two archives off. The removed laptops' keys opened none of them on any disk, and the new one's opened all. | 1 |
 | [A standby's lock](standby-and-diagnosis.md), at `f0bc8c03` | Two loops of `put` and `sync` ran beside a standby that fetched a fix of 6 MB. The standby was killed, and a second `run` was started beside it. | The fix passed its trial, and every file whose `put` had succeeded was read back. | 5 |
+
+## Played again on later builds
+
+| Build | Runs | Outcome |
+|---|---|---|
+| `07637784` | Two of side ends, both with a replaced gateway. Four of orders, now with twelve restatements, some of which left the gateway out and brought it back. One of waiting writes, with 2,275. One of rewraps, with no shares. | All held. The rosters ended alike. One removed laptop's keys had opened 46 files before its removal, and none after. |
+| `7baebf76`, with the reads' one fetcher | Two of side ends, two with a librarian, and one of waiting writes, with 1,932. | All held, but for one false alarm of ours. |
+
+**The false alarm.** One row was in no listed file, for any reader. Its file had been written whole, never grew, and was then overwritten. That is a documented fold: `ls` warned of it, `rows` had the row, and `0603049e` does the same.
 
 ## Not tried
 

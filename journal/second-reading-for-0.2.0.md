@@ -9,7 +9,7 @@ A language model that wrote none of these changes did this reading, which is no 
 
 | Test | How it showed | Remedy |
 |---|---|---|
-| `what_only_the_bucket_has_is_not_called_lost_while_that_is_down` | It passed with its mend taken out, both with the archives' new restart and without it. So the restart had not weakened it. The false doubt had been reworded from "lost" to "unsent", and the test looked only for the old word. | It refuses any advice to write off, and demands the true reason. The broken product gave that advice in both runs, and the sound one in neither. |
+| `what_only_the_bucket_has_is_not_called_lost_while_that_is_down` | It passed with its mend taken out, both with the archives' new restart and without it. So the restart had not weakened it. The false doubt had been reworded from "lost" to "unsent", and the test looked only for the old word. | It refuses any advice to write off, and demands the true reason. The broken product gave that advice in both runs, and the sound one in neither. With the new demand, we ran it only on the sound one. |
 | The two scans of a gateway's memory | Only their control had been told to keep freed pages. So it no longer showed that the scans could fail. | All three keep them. Both scans then fail if nothing is wiped, and also if only blocks of 64 KiB and more are not. They passed seven times in seven on the sound product. |
 | `a_thorough_finding_that_is_replayed_or_comes_without_its_records_spares_no_dial` | With the demand for a finding's records taken out, all 169 tests of the publisher passed. The session that brought the finding waits for those records too, and hid the mistake. | A new test hangs up, and visits another archive. It fails on that mistake. |
 
@@ -22,7 +22,7 @@ A language model that wrote none of these changes did this reading, which is no 
 | Parking among six seats | Each of six mistakes failed a test: half counts as most, two findings do, any archive's finding does, most need not answer, a read need not be thorough, and the wait is two seconds longer. The old tests had three of five, and could not try exactly half. |
 | The planted liar | By reading, it is stricter. `send.rs` reads bodies in two places, and both now lie. The test still demands that the gateway leaves the liar with nothing replicated. |
 | `well5`, a hang in a race, the wiped card's conflict, and the model's `has_held` | By reading, each has the remedy that [the last reading](second-reading-of-the-last-changes.md) asked for. |
-| `stress34` | It has three outages again, but still takes a release's code to be 12 MiB. Its owner has since measured 16.7, and a whole peak of 33.6. So its bound alone does not prove 32 MiB. |
+| `stress34` | It had three outages again, but still took a release's code to be 12 MiB. Its owner then measured 16.7, and a whole peak of 33.6, and has lowered its bound from 20 to 15. We did not play it. |
 
 ## The recorded check's replaced judges
 
@@ -47,6 +47,7 @@ These were only read.
 | The sets of `past.rs` | Stricter. They compare contents and sizes, over fourteen times the range. |
 | `dusk3`'s test in `bounds.rs`, the seed 110100218, and the Python reader's fork of one era | Stricter. Each now demands the right answer, where it demanded the fault or a warning of it. |
 | `moat2`, and the cancellation that reaches an archive's disk | As strict. The dropped variant needed archives of a protocol that no longer talks to ours, and was never the played form. |
+| `K23`, and the lazy reads' model | They keep their demands, and gain seeds. |
 | The waits beside silent archives, and the tests that had sent `Described` | They keep every demand. |
 
 ## The shorter manual
