@@ -48,6 +48,7 @@ These were only read.
 | `dusk3`'s test in `bounds.rs`, the seed 110100218, and the Python reader's fork of one era | Stricter. Each now demands the right answer, where it demanded the fault or a warning of it. |
 | `moat2`, and the cancellation that reaches an archive's disk | As strict. The dropped variant needed archives of a protocol that no longer talks to ours, and was never the played form. |
 | `K23`, and the lazy reads' model | They keep their demands, and gain seeds. |
+| The choice of clerks, and a shown tip | The first follows its rule, which was reversed, and is as exact. The second keeps its demands, and gains a test. |
 | The waits beside silent archives, and the tests that had sent `Described` | They keep every demand. |
 
 ## The shorter manual
