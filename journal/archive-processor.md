@@ -2,7 +2,7 @@
 
 Status: replaced in part by [sharing work among writes](sharing-among-writes.md) and [bulk and the kernel's cache](bulk-and-the-cache.md), which built what it left undone
 
-**The problem.** With one core each, archives should take 10,000 live writes a second, 650 MB/s of large objects and 500 MB/s of medium ones. [All three are missed](../docs/BENCHMARKS.md#one-core-for-each-archive).
+**The problem.** With one core each, archives should take 10,000 live writes a second, 650 MB/s of large objects and 500 MB/s of medium ones. [All three are missed](earlier-runs.md#one-core-for-each-archive).
 `testing/drivers/cores` measures that. Each object has fresh bytes, since deltas shrink one that repeats. With `--perf` it also writes profiles.
 
 ## Where the time goes

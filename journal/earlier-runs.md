@@ -159,3 +159,187 @@ Commits `51fde248` and `090a275` took turns in the same way. No run broke a prom
 | `51fde248` | 28.0 to 28.1 | 1.033 to 1.034 | 1.17 to 1.19 | 1.091 | 3.1 | 42 |
 | `field`, at `090a275` | 28.2 to 28.9 | 1.34 to 1.39 | 3.3 to 3.4 | 1.141 to 1.145 | 6.1 to 8.7 | 58 |
 | `51fde248` | 24.6 to 25.1 | 1.28 to 1.31 | 3.8 | 1.148 to 1.153 | 5.8 to 6.7 | 65 to 73 |
+
+## Release 0.2.0, in turn with `412e7ab7`
+
+Release builds without LTO took turns on 32 AMD EPYC cores, each with its own lab, and `--links packet --quiet-spell 0s`. `narrow-rows` ran beside `churn`, and `short-boots` beside `rough-storm`.
+The host starved the second turn of `f0bc8c03` and the third of `412e7ab7`, whose processors waited for 1,450 and 1,750 s, against 40 to 320 in the others. That shows in `churn`, where our time limit also ended the starved run of `412e7ab7` after it had written its report.
+No report has a broken promise or a refused read.
+
+| | | `412e7ab7` | `f0bc8c03` |
+|---|---|---|---|
+| `churn` | p99 over floor | 1.139, 1.163, 1.200 | 1.106, 1.267, 1.103 |
+| | Fresh p99, s | 19.5, 19.3, 23.9 | 14.4, 15.6, 14.7 |
+| | Worst gateway | 3.6, 3.1, 17.8 | 3.6, 12.0, 3.8 |
+| | Median read, ms | 612, 491, 927 | 113, 399, 128 |
+| | p99 read, s | 11.1, 11.6, 42.7 | 0.36, 4.1, 0.39 |
+| | Processor for a copy, ms | 3.8, 3.7, 4.9 | 3.5, 4.6, 4.3 |
+| | Largest gateway, MiB | 25.9, 25.9, 26.3 | 29.3, 29.3, 29.0 |
+| `rough-storm` | p99 over floor | 1.218, 1.294, 1.214 | 1.262, 1.262, 1.261 |
+| | Fresh p99, s | 17.3, 20.5, 22.4 | 18.2, 19.3, 18.0 |
+| | Worst gateway | 4.8, 5.1, 5.5 | 3.1, 4.3, 6.5 |
+| | Median read, ms | 242, 300, 265 | 108, 107, 116 |
+| | p99 read, s | 6.1, 5.3, 4.2 | 0.72, 0.50, 0.54 |
+| | Processor for a copy, ms | 2.2, 2.2, 2.1 | 2.3, 2.6, 2.5 |
+| `short-boots` | p99 over floor | 1.246, 1.244, 1.260 | 1.144, 1.174, 1.149 |
+| | Fresh p99, s | 36.5, 36.8, 36.7 | 11.4, 10.4, 10.6 |
+| `narrow-rows` | p99 over floor | 1.707, 1.721, 1.727 | 1.735, 1.799, 1.725 |
+| | Radio bytes for each byte | 2.30, 2.30, 2.32 | 2.32, 2.32, 2.30 |
+
+So reads and starts gained, and the drain of `rough-storm` did not. A copy costs about a tenth more processor, and a gateway takes 3 MiB more.
+
+`0603049e` played these once each, with `--trace`, two at a time. `real-storm` had pictures from two cameras, and the rows in `testing/workloads/sensor`.
+
+| | p99 over floor | Fresh p99, s | Radio bytes | Where the slowest 1% waited, in s |
+|---|--:|--:|--:|---|
+| `real-storm` | 0.968 | 18.1 | 0.63 | Sending 24, failover 5.3, dials 4.7, the roster's check 3.5, receipts 3.4 |
+| `turnover` | 1.201 | 14.8 | 1.16 | Sending 35, dials 5.2, receipts 3.4, the roster's check 3.0 |
+| `rough-storm` | 1.244 | 17.4 | 1.17 | Sending 31, failover 6.3, dials 5.1, the roster's check 3.7, receipts 3.6 |
+
+## The benchmarks' page, before it became one table
+
+### Storms, before this release
+
+Each pair of commits took turns, three times, on a 32-core virtual machine that ran nothing else. Each was built for release, and run by its own lab with `--links packet --quiet-spell 0s`.
+*Now* is `f25d6a48` for `churn`, and `5d42ecbb` for `rough-storm`. No run broke a promise. Targets are in brackets. [The journal](cost-of-the-bold-fixes.md) has what the fixes since `3246982c` cost.
+
+| Workload | p99 wait, s | p99 over floor | Worst gateway | Link bytes | Fresh p99, s |
+|---|---|---|---|---|---|
+| `churn`, at `3246982c` | 26.7, 26.7, 27.5 | 1.132, 1.145, 1.164 | 3.2, 3.2, 3.5 | 1.165, 1.168, 1.173 | 20.0, 18.8, 19.5 |
+| **Now** | 26.4, 26.8, 27.0 | 1.118, 1.134, 1.138 (1.12) | 3.3, 4.0, 3.8 (2) | 1.187, 1.166, 1.179 (1.13) | 18.5, 20.7, 19.2 (5) |
+| `rough-storm`, at `3246982c` | 44.2, 43.6, 46.5 | 1.25, 1.23, 1.32 | 5.0, 4.2, 5.3 | 1.174, 1.173, 1.175 | 18.2, 18.2, 19.4 |
+| **Now** | 44.9, 43.4, 46.4 | 1.27, 1.23, 1.31 (1.15) | 4.8, 3.1, 4.0 (2.5) | 1.177, 1.170, 1.181 (1.14) | 19.8, 19.0, 24.2 (10) |
+
+These are the reads, the repairs and the processor's time in the same runs.
+
+| Workload | Median read, s | p99 read, s | Slowest read, s | Repair, s | Processor time for a copy, ms |
+|---|---|---|---|---|---|
+| `churn`, at `3246982c` | 0.53 to 0.64 | 7.2 to 15 | 21 to 44 | 36 to 55 | 3.1 to 3.2 |
+| **Now** | 0.45 to 0.54 | 9.6 to 11 | 19 to 39 | 47 to 56 | 3.2 to 3.3 |
+| `rough-storm`, at `3246982c` | 0.22 to 0.35 | 4.1 to 12 | 17 to 18 | 29 to 49 | 1.7 to 1.9 |
+| **Now** | 0.22 to 0.41 | 6.0 to 15 | 8.1 to 21 | 38 to 47 | 1.7 to 2.0 |
+
+### The small national storm, and many reads
+
+Builds without LTO took turns on 32 cores, with the same flags. The two workloads in `experiments/reads`, which make 100 reads a second, ran beside the end of `national-small`.
+A time limit cut off the two runs that are missing. No finished run broke a promise. The journal has the rest for [the storm](start-without-the-wait.md) and [the reads](reads-wait-for-less.md).
+
+| | `412e7ab7` | `9ccf95d6` | Target |
+|---|---|---|---|
+| `national-small`: p99 over floor | 1.12, 1.11, 1.12 | 1.07, 1.09 | 1.15 |
+| Median wait, s | 8.8, 8.8, 8.8 | 4.3, 4.3 | |
+| Worst gateway | 5.9, 5.9, 5.8 | 9.6, 9.0 | |
+| p99 read, s | 8.1, 7.2, 9.2 | 0.32, 0.32 | |
+| `by-id`: median read, ms | 184, 187, 183 | 109, 108, 108 | 150 |
+| p99 read, s | 1.66, 1.77, 1.55 | 1.13, 1.04, 1.14 | 1 |
+| Reads refused, of 2,874 | 0, 0, 0 | 4, 3, 3 | |
+| `by-name`: median read, ms | 191, 177, 198 | 132, 137 | 162 |
+| p99 read, s | 7.0, 7.4, 8.9 | 1.06, 0.81 | 1 |
+
+**The p99 of 100 reads a second misses its target in four runs of five.** The worst gateway and the refused reads are worse than before. So are the storm's convergence, by about 12%, and its processor time for a copy, by 25%.
+
+### One failure beside waiting writes
+
+`sudo python3 -m testing.drivers.one_failure` makes 16 waiting writes a second, at a round trip of 40 ms. Builds without LTO took turns, three times each, on 32 quiet cores.
+Each range covers meshes with and without shares, and [the journal](one-failure.md) has every run.
+
+| p99 of `put --wait`, in s | `412e7ab7` | `38b2de6e` | Target |
+|---|---|---|---|
+| An archive is killed | 7.2 to 8.2 | 0.24 to 0.25 | 2 |
+| It freezes, falls silent or flaps | 1.2 to 10.1 | 0.7 to 1.7 | 2 |
+| It reaches only clients, or loses large packets | 7.8 to 14.9 | 0.7 to 2.0 | 2 |
+| Twenty laptops each read 40 MB | 3.3 to 4.1 | 0.46 to 0.51 | 0.5 |
+
+### Storms among unlike archives
+
+One run each, on packet links, on a very busy host. No run of the later build broke a promise. Targets are in brackets. The journal has the traces of [`region`](a-region-goes-dark.md) and [`fast-links`](laggards.md).
+
+| Workload | p99 wait, s | Fresh p99, s | Link bytes |
+|---|---|---|---|
+| `region`, at `00a09a46` | 58.9 | 15.2 | 1.368 |
+| Now | 54.6 (50) | 12.8 (10) | 1.348 (1.2) |
+| `fast-links`, at `00a09a46` | 13.8 | 2.9 | 1.075 |
+| Now | 13.1 (12) | 2.8 (3) | 1.072 |
+
+### One core for each archive
+
+```sh
+sudo python3 -m testing.drivers.cores --nats PATH/nats-server --seaweedfs PATH/weed
+```
+
+Three servers have a core each, and keep three copies over loopback. Every object has fresh random bytes. The peers are asked to sync, but use no TLS and sign nothing.
+Figures are **for each second of a server's processor time,** since the host had a load of 55 to 220. The systems took turns, twice, with `--scale 0.4`.
+
+| | 12 MB objects, MB | 29 kB objects, MB | Live writes that wait, from 64 writers |
+|---|---|---|---|
+| Target | 650 | 500 | 10,000 |
+| Before writes shared work, built without LTO | 417, 393 | 187, 267 | 1,360, 1,280 |
+| `00a09a46` | 476, 389 | 280, 293 | 1,440, 1,240 |
+| `090a275` | 491, 505 | 371, 381 | 4,500, 3,900 |
+| NATS JetStream 2.10.27 | 277, 311 | 77, 82 | 5,580, 4,480 |
+| SeaweedFS 4.18 | 406, 361 | 84, 83 | 3,900, 3,740 |
+
+**All three targets are missed.** [The journal](archive-processor.md) has the profiles.
+
+### A write that waits
+
+```sh
+sudo python3 -m testing.drivers.cores --only live
+sudo python3 -m testing.drivers.wide --archives 60
+```
+
+Each of 64 gateways waits until one write is confirmed before it makes the next. Release builds took turns, three times each, on a quiet machine with 32 cores. NATS was not in these runs.
+
+| | `412e7ab7` | `5197786e` | Target |
+|---|---|---|---|
+| 3 archives: writes for each second of one's processor | 1,240, 1,249, 1,646 | **2,138, 2,148, 2,614** | 10,000 |
+| The slowest 1% of waits, in ms | 97, 103, 71 | 65, 64, 53 | |
+| 60 archives: processor for a write, in ms, all together | 70.8, 64.5, 55.1 | **17.5, 16.5, 13.9** | 8 |
+| kB for a write | 246, 223, 198 | 113, 113, 115 | |
+| Writes a second | 270, 312, 354 | 657, 676, 823 | |
+| The slowest 1% of waits, in ms | 387, 323, 230 | 198, 171, 174 | |
+| A gateway's processor for a write, in ms | 4.7, 4.4, 3.8 | 3.7, 3.5, 3.0 | 1 |
+
+**Every target is missed.** [The journal](sharing-among-writes.md) has each change's gain, and what is left.
+
+### A visit on a narrow link
+
+`sudo python3 -m testing.drivers.visits --retired 120` sends one row at 32 kbit/s, 1.5 s and 2% loss. [The journal](a-visit-on-a-narrow-link.md#the-result) has one run on a busy machine, which misses the target with a fifth of the archives dark.
+
+### A long history
+
+`testing/drivers/long_history.py` builds the history of gateways that send a row a minute, each as its own batch. It then times a new laptop, behind 20 Mbit/s and 50 ms, from its start to the end of one command.
+These are single runs of a test build on a very busy host.
+
+| History | Librarian | The laptop's first command | Time | Received |
+|---|---|---|--:|--:|
+| One station, one year | No | `get` of the last day | 1.4 s | 0.60 MB |
+| The same | No | `tail` of it | 0.7 s | 0.02 MB |
+| The same | Yes | `get` of the first day | 0.9 s | 0.05 MB |
+| The same | Yes | `get -r` of the year | 5.0 s | 9.1 MB |
+| One station, 120 days | Yes | `rows` of one week | 1.2 s | 0.22 MB |
+| 420 stations, one day | Just after its round | `tail` of every station | 2.7 s | 2.5 MB |
+| The same | The same | `ls --since`, for the last hour | 2.0 s | 1.0 MB |
+
+### Many small files
+
+`testing/drivers/many_files.py` has a new laptop mirror files of about 1 kB on loopback. The target is three times `tar -x` and one `sync`.
+It is missed. In three runs of `9ccf95d6`, built without LTO, on 32 quiet cores, 20,000 files took 3.4 to 3.6 s, which was 3.6 to 3.7 times. With nothing changed they took 0.7 to 0.8 s.
+
+### Queries
+
+`testing/drivers/queries.py` has DuckDB read 3,984 small CSV files on loopback, with eight threads. Every target is missed. These are three runs of a release build, on 32 quiet cores of an AMD EPYC.
+
+| In seconds | First query | Second query | Target |
+|---|---|---|---|
+| `rclone serve s3` | 2.2, 1.8, 2.0 | 1.7, 1.4, 1.4 | |
+| `rows` | 1.7, 1.7, 1.6 | 0.70, 0.68, 0.76 | Half of rclone's, and then a fifth |
+
+`testing/drivers/many_rows.py --days 1158` gives a hundred million rows. In one run on a very busy host, `rows` took 128 s, in 275 MiB beside the node's 105. Saving them first took 20 minutes.
+
+The other ways were timed on a very busy host, with an optimised build without LTO. There rclone took 2.0 to 2.3 s, and then 1.8 to 2.0.
+
+| In seconds | First query | Second query | Target |
+|---|---|---|---|
+| Our S3 | 3.1, 2.9, 2.8 | 2.5, 2.6, 2.4 | Half of rclone's, and then 1 |
+| Our fsspec | 5.0, 5.0, 4.7 | 4.0, 4.4, 4.4 | 3 |

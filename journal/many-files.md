@@ -3,7 +3,7 @@
 Status: current
 
 `get -r` took 116 s for 100,000 small files, where `tar -x` takes under 4. The aim is three times `tar -x` and one `sync`.
-`testing/drivers/many_files.py` measures it, and [the benchmarks](../docs/BENCHMARKS.md#many-small-files) have the figures.
+`testing/drivers/many_files.py` measures it, and [the benchmarks](../docs/BENCHMARKS.md) have the figures.
 
 ## What was slow
 
