@@ -24,7 +24,7 @@ Each page begins with its status: current, replaced by another page, replaced in
 | [Only a reader's removal starts a rewrap](rewrap-only-for-readers.md) | Who may have had a generation |
 | [A rewrap in year ten](rewrap-in-year-ten.md) | Lists in the index, laptops that share the work, and no key for each month |
 | [Rewraps under shares](rewraps-under-shares.md) | Asking fellow holders, in the place of one tree of all rewraps |
-| [Quick queries](quick-queries.md) | A librarian notes the times of rows, and small files are listed and unpacked side by side |
+| [Quick queries](quick-queries.md) | A librarian notes the times of rows, small files are listed and unpacked side by side, and what a row and a first round cost |
 | [Rows are a query](rows.md) | A parser for loggers' text, a table in bounded memory, and a follower that remembers no row |
 | [Guests](guests.md) | Who seals a station's seeds to a guest, which invitation counts, and what `du` adds up |
 | [A rescue from several folders](rescue-from-several.md) | Merging folders, and saying what none of them has |
@@ -106,6 +106,7 @@ Each page begins with its status: current, replaced by another page, replaced in
 | [The scarcest first](scarcest-first.md) | Taking back a long request that keeps scarcer objects waiting |
 | [The census](census.md) | Counting runs, on heartbeats that answer our own question |
 | [What archives say](chatter.md) | Pledges as claims, and heartbeats that do not grow with the mesh |
+| [Three regressions of the national storm](national-regressions.md) | A stale round trip, a slow heartbeat and clerks on thin lines; switches of the failover that gained nothing |
 | [The national storm](national-storm.md) | 10,000 gateways and 120 archives on separate machines, and what broke |
 | [Waiting for receipts](waiting-for-receipts.md) | Roll calls that grew with the square of the archives, and live writes behind further copies |
 | [Earlier runs of growth](earlier-growth.md) | The runs and forecasts that GROWTH.md no longer gives in full |
@@ -139,6 +140,7 @@ Each page begins with its status: current, replaced by another page, replaced in
 | [Group keys](group-keys.md) | Generations in a grow-only roster, and not MLS |
 | [The roster](roster.md) | Judging each record on its own past, cheaply |
 | [Stubs](stubs.md) | Retirements, and a try at gateways that skip what cannot concern them |
+| [Ten years, played](ten-years-played.md) | A storm, a theft and reads in an aged mesh, and the floors of a radio's bytes |
 | [Two floods](closing-what-was-restated.md) | A restatement closes what it has seen, and pasts share their memory |
 | [Room for ten years](turnover.md) | Whole records that weigh what they take, and short forms for the radio |
 | [An attack on retirements and stubs](attack-on-retirements.md) | How the finds were made, and what held |
@@ -172,6 +174,7 @@ Each page begins with its status: current, replaced by another page, replaced in
 | [A real doubt exits 3](real-doubts.md) | One weight for each doubt, for commands, S3 and Python |
 | [The reader on the roll call](certain-reads.md) | What a read fetches, what a missing run stops, and the real reader in the simulator |
 | [A read waits only for what it needs](reads-wait-for-less.md) | Archives find ids, one record of silence, and a storm's log fetched in pieces |
+| [What a read may skip](what-a-read-may-skip.md) | An excerpt takes no ordinal for proof of order, and why no catalog may go by a batch's `prev` |
 | [An attack on the quicker reads](attack-on-quicker-reads.md) | What a tester tried against the shortcuts, what held, and two doubts that a read by id dropped |
 | [Whole answers](whole-answers.md) | One test for every read: ask all but two archives, and stop only for what is known to be missing |
 | [One answer](one-answer.md) | One function decides what a name reads as, and its doubts cannot be left behind |
@@ -216,6 +219,8 @@ Each page begins with its status: current, replaced by another page, replaced in
 | [An attack on the mends of losses](attack-on-losses.md) | What a tester tried against them, what held, and the choices among its own mends |
 | [A second reading, with protocol 5](second-reading-with-protocol-5.md) | Which changed tests had become weaker, and which proofs of no fix hold |
 | [A second reading of the last changes](second-reading-of-the-last-changes.md) | Which tests became weaker, which proofs of no fix failed, and what became of each |
+| [A second reading for 0.2.0](second-reading-for-0.2.0.md) | Which changed tests still fail on a broken product, and what the shorter manual had lost |
+| [An attack on 0.2.0](attack-on-0.2.0.md) | Side ends, orders' ends, waiting writes, rewraps and standbys, tried on real processes |
 | [A second reading of rewraps and scrubs](second-reading-of-rewraps-and-scrubs.md) | Whether a seal is erased too soon, rot is missed, or a cancelled order is handed down |
 | [The checker](checker.md) | How the lab knows that a promise held |
 | [Noticing what got slower](regressions.md) | Two commits in turn, with more rounds only where something looks worse |

@@ -54,7 +54,7 @@ impl Engine {
     }
 
     /// An archive has shown this batch on the chain of a run that it claims.
-    pub fn note_shown(&mut self, archive: MachineId, batch: BatchId) {
-        self.follower.note_shown(archive, batch);
+    pub fn note_shown(&mut self, archive: MachineId, batch: BatchId, on: &Run) {
+        self.follower.note_shown(archive, batch, on);
     }
 }

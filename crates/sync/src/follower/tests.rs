@@ -1461,11 +1461,25 @@ fn a_lazy_laptop_takes_no_run_for_a_copy_of_another_until_three_archives_have_sh
         let Scene { kit, follower, .. } = &mut scene;
         let snapshot = follower.snapshot(Role::Analyst, &kit.config, &kit.roster, &kit.store);
         assert!(!snapshot.resting_on(&[id(ARCHIVES[1])]).is_empty());
-        follower.note_shown(id(shown_by), runs(8)[0].tip);
+        follower.note_shown(id(shown_by), runs(8)[0].tip, &runs(10)[0]);
     }
     let Scene { kit, follower, .. } = &scene;
     let snapshot = follower.snapshot(Role::Analyst, &kit.config, &kit.roster, &kit.store);
     assert!(snapshot.resting_on(&[id(ARCHIVES[1])]).is_empty());
+}
+
+#[test]
+fn a_lazy_laptop_traces_a_shown_tip_along_the_run_that_has_it_even_once_that_has_grown() {
+    let (mut scene, producer) = (Scene::of(ADMIN), id(GATEWAYS[0]));
+    let other_side = Run { start: 5, base: Some(BatchId::from_bytes([77; 32])), ..runs(9)[0] };
+    scene.claim(0, 8);
+    for peer in 1..4 {
+        scene.follower.note_shown(id(ARCHIVES[peer + 1]), runs(8)[0].tip, &runs(10)[0]);
+        claim_runs(&mut scene, peer, producer, vec![runs(12)[0], other_side]);
+    }
+    let Scene { kit, follower, .. } = &scene;
+    let snapshot = follower.snapshot(Role::Analyst, &kit.config, &kit.roster, &kit.store);
+    assert!(snapshot.unplaced_of(producer, &[id(ARCHIVES[1])]).is_empty());
 }
 
 #[test]
