@@ -245,7 +245,7 @@ Each page begins with its status: current, replaced by another page, replaced in
 | [S3's other calls](s3-calls.md) | Metadata, copies and versions with no coordinator, and what is refused |
 | [Other machines](platforms.md) | 32 bits, a 7 MB gateway, Windows, and what a 4 GiB object showed |
 | [Runs of the checks](runs-of-the-checks.md) | What each run of the checks of the promises found, up to `090a275` |
-| [The last check of 0.2.0](last-check-of-0.2.0.md) | What was recorded on the final code, three finds, and what was not checked |
+| [The last check of 0.2.0](last-check-of-0.2.0.md) | What was recorded on the final code, four finds, and what was not checked |
 | [The state of the tests](state-of-the-tests.md) | What the long and repeated runs have shown, and what they allow for |
 | [The attacks on the fixes](attack-on-the-fixes.md) | What each attack found in the fixes after `3246982c`, and which kinds of fix bred regressions |
 | [Playing the bugs](playing-the-bugs.md) | A script for every open bug, and why most of them count as races |

@@ -3,9 +3,34 @@
 Status: a record of runs
 
 A language model that wrote none of the program listed its promises, recorded what clients sent and got back while machines failed, and judged the records.
-That is one of the project's own checks, and no outside audit. Each seed was new, and was played once.
+That is one of the project's own checks, and no outside audit. Each seed was new, and was played once, but for one that was played again in search of its bug.
 
-FROZEN
+## On the frozen code
+
+The program was a release build of `71aec974`. One change came afterwards, and was not recorded: a gateway no longer trims its heap. So the memory that these runs saw (P111) may be lower than the release's, for which `heap1` is open.
+"First" and "second" are [the two recordings](../testing/recorded/README.md). The host had 32 cores, and ran the whole suite meanwhile.
+
+**No run had a breach.** `last4`, below, was seen shortly before the freeze, and is not mended.
+
+| Seed | Recording | Archives | Copies | Writes; reads | Faults | In the storm: archives dark; gateways drained; of those, with a real power cut; time |
+|---|---|--:|---|---|--:|---|
+| 72201 | First, `--dark` | 9 | All | 3,974; 2,227 | 177 | 3; 22 of 22; 0; 5.1 s |
+| 72202 | First | 10 | 5 | 3,879; 1,889 | 219 | 3; 20 of 20; 15; 9.5 s |
+| 72203 | First, `--dark`, on packets | 12 | 6 | 4,542; 1,077 | 216 | 4; 36 of 36; 0; 14.0 s |
+| 72204 | Second | 9 | All | | 118 | |
+| 72205 | Second | 9 | 4 | | 110 | |
+| 72206 | First | 7 | All | 3,832; 1,593 | 178 | 2; 22 of 22; 15; 9.4 s |
+| 72207 | First, `--dark` | 9 | 4 | 3,514; 2,003 | 154 | 3; 20 of 20; 16; 5.6 s |
+| 72212 | First, `--dark` | 9 | All | 3,575; 3,391 | 171 | 3; 18 of 18; 16; 9.0 s |
+| 72213 | First, `--dark` | 9 | 4 | 4,202; 2,090 | 179 | 3; 20 of 20; 15; 4.9 s |
+| 72018, again | First | 9 | 4 | 3,665; 2,825 | 187 | 3; 22 of 22; 0; 9.6 s |
+
+The seeds 72212 and 72213 were the next two that draw power cuts. The times are no benchmark.
+
+**Earlier releases.** Each of the six built a mesh with history, a removed laptop and a backlog, which was then killed and upgraded. With two of its six archives off, the backlog drained, and an old and a new laptop read all 456 files.
+Every archive then verified, and the phrase gave every file back.
+
+**The librarian** appointed itself after five minutes, with two of six archives off, and listings were the same with it as without.
 
 ## The finds
 
@@ -13,12 +38,13 @@ FROZEN
 |---|---|---|---|
 | `last1` | 72005 | A log of 24 undated rows was sent, grew, and was rotated, and then the card was wiped. Those rows were listed in two files with no warning (P58). `412e7ab7` had warned. | Mended, and its script is settled |
 | `last2` | 72006 | `diagnose` failed on a gateway whose clock was over a week ahead (P29). | Mended, and its script is settled |
-| `last3` | 72011 | `drain --wait` never ended, and `remove` refused, although four other archives had every batch of the one that was leaving (P27). | LAST3 |
+| `last3` | 72011 | `drain --wait` never ended, and `remove` refused, although four other archives had every batch of the one that was leaving (P27). | Mended, and its script is settled |
+| [`last4`](bugs/last4-laptops-keep-another-digest.md) | 72018 | With shares, two running laptops kept another digest of the objects than the archives, though they listed all of them (P21). | **Open,** with no script and no known cause |
 
-**The cause of `last3`.** The laptop asks the archives that stay to show the last batch of each of the leaving archive's runs, and notes who has shown which batch. It does not note in which run.
-If the log has forked, it then takes whichever run over that position begins latest, which may be the other side. It traces that back to a batch that no archive has, and waits for copies of it.
+**The cause of `last3`.** The laptop asks the archives that stay to show the last batch of each of the leaving archive's runs. It noted who had shown which batch, and not in which run.
+In a log that had forked, it then took whichever run over that position began latest, which was the other side. It traced that back to a batch that no archive had, and waited for copies of it.
 Our first guess was a batch that only the leaving archive had, but the Python reader found none on the kept disks. The first script missed the bug, because its lost file was large, and so went into another priority's log.
-The wrong side's past could also pass for a copy of the right side's. That would let a removal through too soon, and we did not try to show it.
+The wrong side's past could also have passed for a copy of the right side's. That would have let a removal through too soon, and we did not try to show it.
 
 **One count is too high, on the safe side.** With only two archives in reach, each reported up to 4.5% more objects than there were, all of them as below three.
 By our reading of the code, it takes two other archives' word to count once an object that is in two batches. That is now listed as a limit of P13.
@@ -49,7 +75,7 @@ We also shut a gateway in with one archive for 100 s, to judge the 90 s check of
 
 ## The runs before the freeze
 
-The host had 32 cores, and a load of 90 to 420. "First" and "second" are [the two recordings](../testing/recorded/README.md).
+The host had 32 cores, and a load of 20 to 440.
 
 | Seed | Build | Recording | Archives | Copies | Faults | Outcome |
 |---|---|---|--:|---|--:|---|
@@ -67,13 +93,13 @@ The host had 32 cores, and a load of 90 to 420. "First" and "second" are [the tw
 | 72014, 72017 | `07637784` | First, `--dark`, the latter on packets | 9, 12 | All | 159, 169 | No breach |
 | 72015 | `07637784` | First | 10 | 5 | 187 | No breach |
 | 72016 | `07637784` | Second | 9 | All | 118 | No breach |
-R18
+| 72018 | `07637784` | First | 9 | 4 | 151 | **`last4`.** It was stopped after its third wait for calm. |
 
 ## What was not checked
 
-- FLEET
+- None of these runs had the brief's 420 gateways and 30 archives. The largest had 64 and 15, before the freeze.
 - The release builds had no link-time optimisation, and the earlier releases were test builds. All ran on x86-64 Linux.
-- The storms had 300 to 700 small files. Where a seed draws no power cuts, its gateways have no disks of their own, and are only killed.
+- Each storm had only a few hundred small files. A gateway with no disk of its own is only killed, and none has one where a seed draws no power cuts.
 - No trial ran for the hour that it takes to pass, so no recording has a proved release, a standby or a change of protocol.
 - The recordings cannot see who holds a seat, or judge the 90 s check, the scrub's rate, or the bytes that a rewrap moves. They allow a failover 30 s. [Other tests](../testing/recorded/PROMISES.md#rows-that-the-recorded-check-does-not-judge) have most of those.
 - `rows` was judged on one kind of CSV, with no header. `--follow`, `--gaps`, `--last`, Parquet and `close` were not recorded.
