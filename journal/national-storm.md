@@ -70,6 +70,39 @@ An archive reached 540 MiB. Profiles and a count of bytes by kind of message fou
 | Make the next comparison wait only while pledges are being asked for | Built first. It was in force when an archive fetched those 130 MB. We did not find out why it let them through, since a plain rest needs no such knowledge. |
 | Only remember the last few announcements that a book has replaced | Kept too. It covers a short outage, and a night's is dozens. |
 
+## At release 0.2.0
+
+Each is one run on 48 machines of eight cores, built without LTO. The five took 290 core-hours. *Stolen* is the share of an archive's host that its hypervisor gave to others during the storm.
+
+| Commit | Workload | Median wait | p99 over floor | Largest archive, MiB | Where the slowest uploads were | Most stolen |
+|---|---|--:|--:|--:|---|--:|
+| `0603049e` | `national` | 7.5 s | 3.05 | **341** | At two fast archives, whose lines fell from 14 to 4 MB/s | Not recorded |
+| The same, with debug logs and a profiler | `national` | 6.2 s | 1.88 | **319** | Few were slow | 60% |
+| `07637784` | `national` | 6.0 s | 3.33 | 215 | 191 of 209 at two fast archives that were clerks | 36% |
+| `71aec974` | `national` | 6.4 s | 2.09 | 199 | 72 of 94 at the archive whose host lost 45% | 45% |
+| The same | `national-region` | 6.7 s | 1.73 | 243 | Few were slow | 45% |
+
+The second run was not surveyed, so it has no verdict. The others kept every promise that is judged, and all 559 reads of each were certain.
+
+**The median fell from the 9.8 s of `b82db626`, and the p99 rose from its 1.58.** We did not play that commit on these hosts, so we cannot say how much of the rise is theirs.
+Our guess is that the wait at a start had spread the uploads out, and they now reach the eighteen fast archives together.
+
+**Memory.** Five archives of middling size and one home moved several times as much as their like, and grew in steps of up to 65 MiB. We inferred that they were clerks, which queued each announcement for every archive without a bound. With a bound, no archive passed 256 MiB.
+
+**Who should be a clerk?** With the bound we also made the fast archives the first choice, for their lines. That was wrong, since they are short of processor and not of line. They are now the last choice of those that are not thin. No run has the bound with the old choice, which went by keys.
+
+**What is left.** A fast archive uses one core for 15 to 20 MB/s. In a profile of two of them, the engine's lock was held for 61% of the samples.
+
+| Share of the samples | |
+|--:|---|
+| 25% | Ticks, of which the review of shares is 7 and the census 3 |
+| 14% | The outcomes of jobs |
+| 11% | Messages |
+| 13% | Checking announcements, outside the lock |
+| 6% | Commits, outside the lock |
+
+No one item would give 1.15. Each fast archive took about 500 uploads, and no other took more than 60. A gateway is asked to move only when its archive's line is full, and not when its processor is. That is the next thing to try.
+
 ## 300 archives
 
 They settle, given processors. On 64 cores, and on shaped links, the last connection was dropped about 30 s after the start, on the host that we watched. Each had a fifth of a core, and the hosts were overloaded. We did not try the old program there, or the new one on twelve cores, so we cannot say
