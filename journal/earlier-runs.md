@@ -196,6 +196,22 @@ So reads and starts gained, and the drain of `rough-storm` did not. A copy costs
 | `turnover` | 1.201 | 14.8 | 1.16 | Sending 35, dials 5.2, receipts 3.4, the roster's check 3.0 |
 | `rough-storm` | 1.244 | 17.4 | 1.17 | Sending 31, failover 6.3, dials 5.1, the roster's check 3.7, receipts 3.6 |
 
+`71aec974` then played each of these once, built with the default profile, which has LTO. So its processor time and memory are not to be compared with those above. No promise was broken, and no read refused.
+
+| | p99 over floor | Worst gateway | Fresh p99, s | p99 read, s | Converged, s | Processor for a copy, ms | Largest gateway, MiB |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| `rough-storm` | 1.237 | 3.5 | 19.2 | 0.47 | 102 | 1.79 | 22.5 |
+| `national-small` | 1.077 | 3.5 | 11.0 | 0.46 | 109 | 1.05 | 21.9 |
+
+In `national-small`, `9ccf95d6` had given 9.0 to 9.6 for the worst gateway, and 117 to 123 s to converge. `412e7ab7` had given 5.9 and 107 s.
+
+The same build took turns with DuckDB and `rclone serve s3` 1.73.3, in `testing/drivers/queries.py`.
+
+| In seconds | First query | Second query |
+|---|---|---|
+| rclone | 2.16, 2.28, 2.21 | 1.65, 1.50, 1.47 |
+| `rows` | 1.25, 1.13, 0.98 | 0.56, 0.60, 0.60 |
+
 ## The benchmarks' page, before it became one table
 
 ### Storms, before this release
