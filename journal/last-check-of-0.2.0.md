@@ -10,7 +10,7 @@ That is one of the project's own checks, and no outside audit. Each seed was new
 The program was a release build of `71aec974`. One change came afterwards, and was not recorded: a gateway no longer trims its heap. So the memory that these runs saw (P111) may be lower than the release's, for which `heap1` is open.
 "First" and "second" are [the two recordings](../testing/recorded/README.md). The host had 32 cores, and ran the whole suite meanwhile.
 
-**No run had a breach.** `last4`, below, was seen shortly before the freeze, and is not mended.
+**None of these runs had a breach, but [the one at the brief's size](#at-the-briefs-size) had two.** `last4`, below, was seen shortly before the freeze, and is not mended.
 
 | Seed | Recording | Archives | Copies | Writes; reads | Faults | In the storm: archives dark; gateways drained; of those, with a real power cut; time |
 |---|---|--:|---|---|--:|---|
@@ -31,6 +31,15 @@ The seeds 72212 and 72213 were the next two that draw power cuts. The times are 
 Every archive then verified, and the phrase gave every file back.
 
 **The librarian** appointed itself after five minutes, with two of six archives off, and listings were the same with it as without.
+
+## At the brief's size
+
+Seed 72113 had 416 gateways to begin with, 30 archives of which ten were dark, 8 laptops and no shares. It ran on a quiet machine with 32 cores, with a release build of `71aec974` that had LTO.
+**It did not finish.** Our limit of 740 s stopped it in its last phase, after 6,883 writes, 1,982 reads and 694 faults. In its storm all 422 gateways drained in 27.4 s, beside 1,010 reads. It met the known issue `K67` once, and had two breaches.
+
+- One `sync` said that every archive had lost data. That is [`last5`](bugs/last5-told-that-every-archive-lost-data.md), which is open.
+- Both trials of a release ended with "could not be started". We infer that the launcher refused, as it must, to run as root a program below a folder that its group can write: the recording lay in a tree from `git archive`, whose folders are so.
+  We did not confirm that. The same seed, with no LTO and in another folder, started its first trial.
 
 ## The finds
 
@@ -97,8 +106,8 @@ The host had 32 cores, and a load of 20 to 440.
 
 ## What was not checked
 
-- None of these runs had the brief's 420 gateways and 30 archives. The largest had 64 and 15, before the freeze.
-- The release builds had no link-time optimisation, and the earlier releases were test builds. All ran on x86-64 Linux.
+- No run of the brief's size has finished, and none had shares. The largest that finished had 64 gateways and 15 archives, before the freeze.
+- The other release builds had no link-time optimisation, and the earlier releases were test builds. All ran on x86-64 Linux.
 - Each storm had only a few hundred small files. A gateway with no disk of its own is only killed, and none has one where a seed draws no power cuts.
 - No trial ran for the hour that it takes to pass, so no recording has a proved release, a standby or a change of protocol.
 - The recordings cannot see who holds a seat, or judge the 90 s check, the scrub's rate, or the bytes that a rewrap moves. They allow a failover 30 s. [Other tests](../testing/recorded/PROMISES.md#rows-that-the-recorded-check-does-not-judge) have most of those.

@@ -1035,6 +1035,7 @@ The open ones are in [the known issues](../../docs/KNOWN-ISSUES.md).
 | [long4](long4-branches-of-one-era.md) | Further seeds of the loggers' model fail |
 | [long5](long5-five-of-twenty-thousand.md) | Five of 20,000 new seeds of the loggers' model fail |
 | [last4](last4-laptops-keep-another-digest.md) | Running laptops kept another digest than the archives |
+| [last5](last5-told-that-every-archive-lost-data.md) | A gateway was told that every archive had lost its data |
 | [fleet2](fleet2-warning-names-an-unlisted-file.md) | A warning names a file that is not listed |
 | [mead1](mead1-death-just-after-newcomers-are-ready.md) | A death just after newcomers are ready stops confirmations |
 | [moat1](moat1-slow-archive-and-stale-clock.md) | A slow archive and a stale clock end an order |
