@@ -1,0 +1,106 @@
+"""The card of an upgraded gateway works in no machine that has another processor: every command ends in a shell's syntax error.
+
+So its unsent files cannot be sent from a laptop, or from a newer board. The launcher means to fall back on the installed program,
+but `execvp` gives a foreign program to /bin/sh, and does not fail.
+Right: the installed program takes over, and `sync` sends what waits.
+
+The old machine is a private user namespace, whose own binfmt_misc runs a stand-in for an ARM build as the real program. That needs
+Linux 6.7. The launcher's clock runs 36 times too fast, so that the trial passes in 100 s. With `--hour` no clock is touched.
+"""
+
+# Play: 120 s, steady
+
+import json
+import re
+import struct
+import subprocess
+import sys
+import time
+
+from ..mesh import PROGRAM, Mesh, preload
+from ..outcome import FAULT, said, setup, until, verdict, within
+
+
+def sign_release(mesh):
+    """The same program with the next serial, as docs/UPGRADES.md says to make one."""
+    admin, vault = mesh.admin, mesh.folder("vault")
+    (vault / "phrase").write_text(mesh.phrase)
+    key = admin.lines("release", "key", vault / "key", "--mesh", admin.lines("charter")[0]["mesh"])[0]["release_key"]
+    admin.call("charter", "--release-key", key, "--phrase-file", vault / "phrase")
+    with open(PROGRAM, "rb") as program:
+        serial = int(re.search(rb"blindmesh stamp: (\d{10}) \d{10} ", program.read())[1]) + 1
+    flags = ["--serial", serial, "--from", PROGRAM, "--patches-only", "--key", vault / "key"]
+    admin.call("release", "sign", PROGRAM, *flags, "-o", vault / "release")
+    return vault / "release"
+
+
+def stage(node):
+    run = node.call("upgrade", "--status", "--json", check=False)
+    return json.loads(run.stdout)["gateways"][0]["state"] if run.stdout else None
+
+
+# A process's monotonic clock runs fast once it has forked, as only the launcher does. So a trial's hour takes 100 s.
+FAST_LAUNCHER = r"""
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <pthread.h>
+#include <sys/syscall.h>
+#include <time.h>
+static long long since;
+static long long ns(const struct timespec *t) { return t->tv_sec * 1000000000LL + t->tv_nsec; }
+static struct timespec at(long long n) { return (struct timespec){n / 1000000000, n % 1000000000}; }
+static int (*real_clock)(clockid_t, struct timespec *);
+static long (*real_call)(long, ...);
+static void begin(void) { struct timespec t; real_clock(CLOCK_MONOTONIC, &t); if (!since) since = ns(&t); }
+__attribute__((constructor)) static void load(void) {
+    real_clock = dlsym(RTLD_NEXT, "clock_gettime"), real_call = dlsym(RTLD_NEXT, "syscall");
+    pthread_atfork(0, begin, 0);
+}
+int clock_gettime(clockid_t id, struct timespec *t) {
+    int failed = real_clock(id, t);
+    if (since && id == CLOCK_MONOTONIC) *t = at(since + (ns(t) - since) * 36);
+    return failed;
+}
+long syscall(long number, long a, long b, long c, struct timespec *until, long e, long f) {
+    struct timespec t;
+    if (since && number == SYS_futex && (b & 127) == 9 && until) t = at(since + (ns(until) - since) / 36), until = &t;
+    return real_call(number, a, b, c, until, e, f);
+}
+"""
+
+
+with Mesh() as mesh:
+    (gauge,) = mesh.usual()
+    admin, vault, _ = mesh.admin, mesh.root / "vault", sign_release(mesh)
+    with open(PROGRAM, "rb") as program:
+        stamp = re.search(rb"blindmesh stamp: (\d{10}) \d{10} [ -~]+\n", program.read())
+    header = b"\x7fELF\1\1\1" + bytes(9) + struct.pack("<HH", 2, 40)
+    (vault / "arm").write_bytes(header + b"((" + bytes(100) + stamp[0])
+    signing = ["--serial", int(stamp[1]) + 1, "--key", vault / "key", "-o", vault / "arm.release"]
+    admin.call("release", "sign", vault / "arm", *signing)
+
+    processor, old_machine, formats = vault / "processor", vault / "old-machine", mesh.folder("formats")
+    processor.write_text(f'#!/bin/sh\nshift\nexec {PROGRAM} "$@"\n')
+    rule = ":arm:M::" + "".join(f"\\x{byte:02x}" for byte in header) + f"::{processor}:"
+    (vault / "rule").write_text(rule)
+    clock = "" if "--hour" in sys.argv else f"LD_PRELOAD={preload(mesh, FAST_LAUNCHER)['LD_PRELOAD']}"
+    inside = f'mount -t binfmt_misc none {formats} && cat {vault}/rule > {formats}/register && exec env {clock} {PROGRAM} "$@"'
+    old_machine.write_text(f"#!/bin/sh\nexec unshare --user --map-root-user --mount sh -c '{inside}' sh \"$@\"\n")
+    processor.chmod(0o700), old_machine.chmod(0o700)
+    setup(subprocess.run([old_machine, "--version"], capture_output=True).returncode == 0, "no private binfmt_misc")
+
+    gauge.program = old_machine
+    gauge.start()
+    gauge.call("sync")
+    if FAULT:
+        admin.call("upgrade", "*", vault / "arm.release")
+        until(lambda: stage(admin) == "on_trial", "no trial begins")
+        limit_s = 3900 if "--hour" in sys.argv else 300
+        setup(within(limit_s, lambda: stage(admin) != "on_trial" or time.sleep(1)) and stage(admin) == "running", "no pass")
+    gauge.stop()
+    gauge.put("level.csv", b"1.42\n")
+
+    # The gateway dies, and its card goes into a machine that has the same release installed.
+    gauge.program = PROGRAM
+    synced = gauge.call("sync", check=False)
+    verdict(admin.call("get", "gauge/level.csv", check=False).stdout == b"1.42\n", f"`sync` gives {said(synced)}")

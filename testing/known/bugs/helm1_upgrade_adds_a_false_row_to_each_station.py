@@ -1,0 +1,60 @@
+"""An upgrade from the office adds a row to the station's table, and `rows STATION/ --since` exits 3 for good.
+
+The program on trial saves `STATION/blindmesh-release.txt` among the logger's files. `rows STATION/`, as the handbook has it, then
+gives a row that no logger wrote and three more columns ahead of the logger's own, with exit 0. With a period it exits 3.
+Right: a rollout changes no table.
+"""
+
+# Play: 15 s, steady
+
+import json
+import re
+
+from ..mesh import PROGRAM, Mesh
+from ..outcome import FAULT, until, verdict, within
+
+
+def sign_release(mesh):
+    """The same program with the next serial, as docs/UPGRADES.md says to make one."""
+    admin, vault = mesh.admin, mesh.folder("vault")
+    (vault / "phrase").write_text(mesh.phrase)
+    key = admin.lines("release", "key", vault / "key", "--mesh", admin.lines("charter")[0]["mesh"])[0]["release_key"]
+    admin.call("charter", "--release-key", key, "--phrase-file", vault / "phrase")
+    with open(PROGRAM, "rb") as program:
+        serial = int(re.search(rb"blindmesh stamp: (\d{10}) \d{10} ", program.read())[1]) + 1
+    flags = ["--serial", serial, "--from", PROGRAM, "--patches-only", "--key", vault / "key"]
+    admin.call("release", "sign", PROGRAM, *flags, "-o", vault / "release")
+    return vault / "release"
+
+
+def stage(node):
+    run = node.call("upgrade", "--status", "--json", check=False)
+    return json.loads(run.stdout)["gateways"][0]["state"] if run.stdout else None
+
+
+with Mesh() as mesh:
+    (gauge,) = mesh.usual()
+    admin, logger = mesh.admin, mesh.folder()
+    (logger / "level.csv").write_text("time,level\n2026-01-04 12:00,1.42\n2026-01-04 12:15,1.43\n")
+    release = sign_release(mesh)
+    gauge.start("--watch", logger)
+    until(lambda: gauge.call("sync") and b"1.43" in admin.call("rows", "gauge/").stdout, "the rows do not arrive")
+    queries = [("rows", "gauge/"), ("rows", "gauge/", "--since", "2026-01-01")]
+    before = [admin.call(*query).stdout for query in queries]
+    count = lambda: mesh.archives[0].status()["objects"]["known"]
+    objects = count()
+
+    if FAULT:
+        admin.call("upgrade", "*", release)
+        gauge.call("sync", check=False)
+        until(lambda: stage(admin) == "on_trial", "no trial begins")
+        within(30, lambda: count() > objects)
+    until(lambda: gauge.call("sync", check=False).returncode == 0, "the gateway does not sync")
+
+    after = [admin.call(*query, check=False) for query in queries]
+    wrong = [
+        f"`{' '.join(query)}` exits {run.returncode} with {run.stdout.decode()!r}, and it gave {table.decode()!r}."
+        for query, run, table in zip(queries, after, before)
+        if (run.returncode, run.stdout) != (0, table)
+    ]
+    verdict(not wrong, " ".join(wrong))
