@@ -3,7 +3,7 @@
 Status: a record of runs
 
 About two hundred bugs were fixed side by side, and merged within an hour. Models that had written none of the fixes then attacked them on real processes. Their finds were fixed,
-and those fixes were attacked in turn. Each find has a page under its id, and [the known issues](../docs/KNOWN-ISSUES.md) say which are open.
+and those fixes were attacked in turn. Each find has a page under its id, and [the known issues](../README.md#known-issues) say which are open.
 
 ## The first attack
 

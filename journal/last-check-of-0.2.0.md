@@ -72,7 +72,7 @@ Both of the older seeds also broke P111, as test builds do. No release build in 
 
 ## What was added to the check
 
-[The list](../testing/recorded/PROMISES.md) has fourteen new rows: P139, P140, P154, P155, P160 to P165, and P170 to P173.
+[The list](../docs/PROMISES.md) has fourteen new rows: P139, P140, P154, P155, P160 to P165, and P170 to P173.
 
 - **The storm.** In the healed mesh, a third of the archives are killed, paused or cut off. Every gateway saves with no link and loses power, all come back at once, and three in ten lose it again. Each must drain, and reads must be certain.
   It comes after the healing because only then does no earlier fault excuse a refusal. `--dark` also keeps a third dark during the other faults, where some refusals are excused.
@@ -110,6 +110,6 @@ The host had 32 cores, and a load of 20 to 440.
 - The other release builds had no link-time optimisation, and the earlier releases were test builds. All ran on x86-64 Linux.
 - Each storm had only a few hundred small files. A gateway with no disk of its own is only killed, and none has one where a seed draws no power cuts.
 - No trial ran for the hour that it takes to pass, so no recording has a proved release, a standby or a change of protocol.
-- The recordings cannot see who holds a seat, or judge the 90 s check, the scrub's rate, or the bytes that a rewrap moves. They allow a failover 30 s. [Other tests](../testing/recorded/PROMISES.md#rows-that-the-recorded-check-does-not-judge) have most of those.
+- The recordings cannot see who holds a seat, or judge the 90 s check, the scrub's rate, or the bytes that a rewrap moves. They allow a failover 30 s. [Other tests](../docs/PROMISES.md#rows-that-the-recorded-check-does-not-judge) have most of those.
 - `rows` was judged on one kind of CSV, with no header. `--follow`, `--gaps`, `--last`, Parquet and `close` were not recorded.
 - A pass of the first recording does not mean that every read was answered. During the faults, a refusal is excused wherever a quorum or every holder may have been out of reach.

@@ -31,7 +31,7 @@ The later build was made from a trial merge whose sources, apart from tests, are
 In seeds 7002, 7010 and 7013 `--trust-through` refused, as P83 allows, and the recorder did not go on to `--trust-batch`, as it does now. So the stolen gateway was never removed, and three
 machines never started. What the judge said of those four machines is left out above, and those runs show nothing about convergence.
 
-| [`testing/promises`](../testing/recorded/PROMISES.md#the-recorded-check), with 420 gateways, 30 archives and 8 analysts | Seed 7401, at `ac8e9f5` | Seed 7402, at `74d1da8` |
+| [`testing/promises`](../docs/PROMISES.md#the-recorded-check), with 420 gateways, 30 archives and 8 analysts | Seed 7401, at `ac8e9f5` | Seed 7402, at `74d1da8` |
 |---|--:|--:|
 | Objects saved | 13,385 | 12,438 |
 | Reported replicated | 13,053 | 11,983 |
@@ -144,7 +144,7 @@ No test brings a removed archive back by a restatement. And A12, H18, H90 and H1
 
 ## What it found of each promise at `313f794`
 
-In 86 runs, 69 of [the promises](../testing/recorded/PROMISES.md#the-list) held, 27 were broken, and 34 were not checked. "Held" gives the number of observations, and is no proof.
+In 86 runs, 69 of [the promises](../docs/PROMISES.md#the-list) held, 27 were broken, and 34 were not checked. "Held" gives the number of observations, and is no proof.
 
 | Id | Found |
 |---|---|

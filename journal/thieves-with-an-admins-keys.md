@@ -1,6 +1,6 @@
 # Limits that had no test
 
-Status: a record of runs. [The known issues](../docs/KNOWN-ISSUES.md) say which are still open.
+Status: a record of runs. [The known issues](../README.md#known-issues) say which are still open.
 
 **Who found them.** A model that listed the recorded limits of `3246982c`, by reading. Another then played them on real processes. Each showed at once, and has a script in `testing/known/bugs`. None is fixed.
 Each one's page says what a fix would take, so that nobody need work that out again. Those fixes were argued, and not built.

@@ -47,7 +47,7 @@ done
 "${program[@]}" completions zsh | install -D -m644 /dev/stdin "$share/zsh/vendor-completions/_blindmesh"
 "${program[@]}" completions fish | install -D -m644 /dev/stdin "$share/fish/vendor_completions.d/blindmesh.fish"
 "${program[@]}" man-pages "$share/man/man1"
-install -D -m644 README.md CHANGELOG.md docs/*.md testing/recorded/PROMISES.md -t "$share/doc/blindmesh"
+install -D -m644 README.md CHANGELOG.md docs/*.md -t "$share/doc/blindmesh"
 printf 'blindmesh (%s) unstable; urgency=medium\n\n  * See CHANGELOG.md.\n\n -- %s  %s\n' "$version" \
     "$(sed -n 's/^Maintainer: //p' packaging/debian/control)" "$(date -R)" >"$share/doc/blindmesh/changelog"
 gzip -9n "$share"/man/man1/* "$share"/doc/blindmesh/*

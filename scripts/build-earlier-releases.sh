@@ -6,7 +6,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-[ $# != 0 ] || set -- bdbcb7d 294150e 313f794 090a275 3246982c 412e7ab7
+[ $# != 0 ] || set -- bdbcb7d 294150e 313f794 090a275 3246982c 412e7ab7 2e17df333
 cache=${XDG_CACHE_HOME:-~/.cache}
 olds=$(realpath -m "${BLINDMESH_OLDS:-$cache/blindmesh-releases}")
 mkdir -p "$olds"

@@ -11,6 +11,8 @@ tools=(
     "ip iproute2"
     "iptables-restore iptables"
     "mkfs.ext4 e2fsprogs"
+    "mkfs.exfat exfatprogs"
+    "mount.exfat-fuse exfat-fuse"
     "strace strace"
     "faketime faketime"
     "openssl openssl"

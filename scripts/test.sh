@@ -99,7 +99,7 @@ fault_tests() {
 
 tools() {
     local status=0
-    step judges python3 -m unittest testing.recorded.test_{judge,rows,weather} testing.known.test_results || status=1
+    step judges python3 -m unittest testing.recorded.test_{judge,rows,weather} testing.known.test_{ledger,results} || status=1
     step reader python3 -m unittest discover --start-directory tools/reader || status=1
     step python python3 -m unittest discover --start-directory python/tests || status=1
     step drivers python3 -m unittest discover --start-directory testing/drivers || status=1

@@ -1,7 +1,19 @@
 # The bugs
 
 One page for each bug that has been worked on since `313f794`: how it showed, its cause, the fix, its test, and what the fix cost. A page says so if a part is still open.
-The open ones are in [the known issues](../../docs/KNOWN-ISSUES.md).
+The open ones are in [the known issues](../../README.md#known-issues).
+
+## The ledger
+
+[ledger.tsv](ledger.tsv) has a line for each bug that was open at `2e17df333`, or has been found since, with its state, its tests and its page. The tables below index the older pages.
+`python3 -m testing.known --check` compares the ledger with the tests, the pages and the README. Models found, fixed and checked these bugs, so none of this is an outside audit.
+
+| State | Meaning |
+|---|---|
+| `fixed` | Its test failed before and passes now. The case that first showed it was played again, and a tester who had not written the change tried to break it. |
+| `open` | It remains, even if it was narrowed or has gained a warning. Its test is expected to fail, and its page says what was tried. |
+| `no-fix` | Its page proves that no fix is possible, and a second reader failed to break that proof. Its test is expected to fail. |
+| `not-a-bug` | Twenty plays of its history on `2e17df333` found all well, or it breaks no promise and misleads no user. A second reader agreed. |
 
 ## Data that is lost
 

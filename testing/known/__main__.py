@@ -11,7 +11,8 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from .listing import REPOSITORY, SCRIPTS, SETTLED, mismatches, unused
+from .ledger import mismatches
+from .listing import REPOSITORY, SCRIPTS, SETTLED, unused
 from .results import UNREADY, ending, judge
 from .script import Script
 
@@ -33,7 +34,7 @@ def parse_options():
     parser.add_argument("--variants", action="store_true", help="play every variant of each script")
     parser.add_argument("--heavy", action="store_true", help="also play those that need much time or much of a machine")
     parser.add_argument("--control", action="store_true", help="leave the faults out, and expect all to be well")
-    parser.add_argument("--check", action="store_true", help="play nothing, and only compare the list of known issues")
+    parser.add_argument("--check", action="store_true", help="play nothing, and only check the ledger of bugs")
     parser.add_argument("--verbose", action="store_true", help="show all that each script prints")
     return parser.parse_args()
 
@@ -115,7 +116,7 @@ def try_all(plays, options):
 
 def main():
     options, results = parse_options(), Counter()
-    for mismatch in mismatches():
+    for mismatch in mismatches(REPOSITORY):
         print(f"failed: {mismatch}")
         results["failed"] += 1
     for name in unused():

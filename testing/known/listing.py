@@ -1,10 +1,7 @@
-"""Keeping the scripts, the list of known issues and the shared modules in step."""
+"""Finding the scripts, and the shared code that none of them uses."""
 
 import ast
-import re
 from pathlib import Path
-
-from .script import ID
 
 HERE = Path(__file__).resolve().parent
 REPOSITORY = HERE.parents[1]
@@ -12,23 +9,8 @@ SCRIPTS = sorted(HERE.glob("bugs/[A-Za-z]*.py"))
 SETTLED = sorted(HERE.glob("settled/[A-Za-z]*.py"))
 # The recorded check's lying archive is built from the shared modules too.
 USERS = [*SCRIPTS, *SETTLED, *HERE.glob("props/*.py"), REPOSITORY / "testing/recorded/liar.py"]
-RUNNERS = "listing", "results", "script", "test_results"
+RUNNERS = "ledger", "listing", "results", "script", "test_ledger", "test_results"
 SHARED = [path for path in sorted(HERE.glob("[a-z]*.py")) if path.stem not in RUNNERS]
-JUDGES = sorted((REPOSITORY / "testing/recorded").rglob("judge*.py"))
-LIST = "docs/KNOWN-ISSUES.md"
-UNTESTED = "Bugs with no test yet"
-
-
-def mismatches():
-    first, _, second = (REPOSITORY / LIST).read_text().partition(f"\n## {UNTESTED}\n")
-    listed, untested = (set(re.findall(f"`({ID})`", part)) for part in (first, second))
-    shown = {script.name.partition("_")[0] for script in SCRIPTS}
-    yield from (f"{id} is a known issue in {LIST}, and has no script in bugs/" for id in sorted(listed - shown))
-    yield from (f"{id} has a script, and is no known issue in {LIST}" for id in sorted(shown - listed - untested))
-    yield from (f'{id} has a script, and {LIST} has it under "{UNTESTED}"' for id in sorted(shown & untested))
-    for judge in JUDGES:
-        for id in sorted(set(re.findall(r'\.known\("(\w+)"\)', judge.read_text())) - listed - untested):
-            yield f"{judge.relative_to(REPOSITORY)} passes over {id}, which is no known issue in {LIST}: delete that"
 
 
 def unused():

@@ -2,7 +2,7 @@
 
 import re
 
-FIXED = "fixed: move it to settled/, and delete its id from docs/KNOWN-ISSUES.md"
+FIXED = "fixed: move it to settled/, and update the ledger and the README"
 # The result of a race that must find all well, and did not get as far as looking. It is set up again.
 UNREADY = "unready"
 

@@ -7,7 +7,7 @@ import unittest
 from . import REPOSITORY
 
 ID = r"\b[BP]\d+\b"
-PAGE = (REPOSITORY / "testing/recorded/PROMISES.md").read_text()
+PAGE = (REPOSITORY / "docs/PROMISES.md").read_text()
 
 
 def section(title):

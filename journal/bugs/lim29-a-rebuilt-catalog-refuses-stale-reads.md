@@ -1,0 +1,11 @@
+# lim29: a rebuilt catalog refuses stale reads
+
+**Who found it.** A model, in a review of the limits, the journal and the tests of `2e17df333`. The review went by reading.
+
+**How it shows.** A read that rebuilds the catalog exits 3 even with `--stale`, if no archive gives keys. It takes an ordinary fault.
+
+**What it breaks.** P41.
+
+**A fix to try.** Rebuild from the pins.
+
+**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.

@@ -1,0 +1,11 @@
+# lim32: a delta is unreadable while its base is dark
+
+**Who found it.** A model, in a review of the limits, the journal and the tests of `2e17df333`. The review went by reading.
+
+**How it shows.** A delta whose base is in no archive in reach reads only once that is back; a power cut takes a delta's memo. It takes an ordinary fault.
+
+**What it breaks.** P5 P30.
+
+**A fix to try.** Keep deltas until their bases have receipts.
+
+**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.

@@ -1,0 +1,11 @@
+# lim36: killing one command fails others
+
+**Who found it.** A model, in a review of the limits, the journal and the tests of `2e17df333`. The review went by reading.
+
+**How it shows.** On a Mac and on Windows, commands fail if the first command's process is killed. It takes plain use.
+
+**What it breaks.** P109 P3.
+
+**A fix to try.** Have waits reconnect. Let the stand-in become the node.
+
+**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.

@@ -1,0 +1,11 @@
+# lim6: the search for shared rows ends in silence
+
+**Who found it.** A model, in a review of the limits, the journal and the tests of `2e17df333`. The review went by reading.
+
+**How it shows.** Shared and retracted rows are sought in only 64 files and 16 MiB at either end; beyond that there is no warning. It takes plain use.
+
+**What it breaks.** P44 P58.
+
+**A fix to try.** Warn when the search is cut short.
+
+**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.

@@ -1,0 +1,11 @@
+# stress34: a gateway grows at each outage
+
+**Who found it.** A model, in a review of the limits, the journal and the tests of `2e17df333`. The review went by reading.
+
+**How it shows.** A gateway grows at each outage, and the test of its memory was loosened. It takes plain use.
+
+**What it breaks.** P111.
+
+**A fix to try.** Profile the second outage.
+
+**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
