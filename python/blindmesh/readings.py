@@ -24,6 +24,7 @@ def rows(
     gaps: bool = False,
     zone: str | None = None,
     dates: str | None = None,
+    time: str | None = None,
     encoding: str | None = None,
     unended: bool = False,
     stale: bool = False,
@@ -39,6 +40,7 @@ def rows(
         raise ImportError("blindmesh.rows() needs pyarrow: run `pip install pyarrow`") from error
 
     values = {"since": since, "until": until, "last": last, "zone": zone, "dates": dates, "encoding": encoding}
+    values["time"] = time
     flags = [f"--{name}={value}" for name, value in values.items() if value is not None]
     flags += ["--columns=" + name.replace(",", "\\,") for name in ([columns] if isinstance(columns, str) else columns)]
     flags += [f"--{name}" for name, is_set in {"gaps": gaps, "unended": unended, "stale": stale}.items() if is_set]

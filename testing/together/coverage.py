@@ -42,7 +42,7 @@ NOT_DRAWN = {
     "tail --lines --follow --afresh --all --bookmarks --stale --no-wait": "See crates/cli/tests/history.",
     "tail --since --until --arrived-since --from-batches": "The same.",
     "rows --output --format --since --until --columns --last --gaps --skipped --follow": "See crates/table/tests.",
-    "rows --zone --dates --encoding --unended": "The same.",
+    "rows --zone --dates --time --encoding --unended": "The same.",
     "rows --stale --no-wait --from-batches": "It lists as `get` does. See crates/cli/tests/answers/readings.rs.",
     "ls --arrived-since --from-batches": "The same.",
     "get --arrived-since --from-batches": "The same.",

@@ -11,12 +11,24 @@ pub const MAX_COLUMNS: usize = 4096;
 pub struct Cells {
     text: String,
     spans: Vec<Range<usize>>,
+    /// In order, the places of those that JSON has as strings.
+    strings: Vec<usize>,
 }
 
 impl Cells {
     pub fn clear(&mut self) {
         self.text.clear();
         self.spans.clear();
+        self.strings.clear();
+    }
+
+    /// Says that the next cell is text, whatever it looks like.
+    pub fn mark_string(&mut self) {
+        self.strings.push(self.spans.len());
+    }
+
+    pub fn is_a_string(&self, at: usize) -> bool {
+        !self.strings.is_empty() && self.strings.binary_search(&at).is_ok()
     }
 
     pub fn push(&mut self, cell: &str) {
@@ -61,7 +73,7 @@ impl Splitter {
         Self { separator, quoted: None, unquoted: Vec::new(), ends: Vec::new() }
     }
 
-    /// Says false if a quote is left open. No cell spans lines, so that a torn line cannot swallow those after it.
+    /// Says false if a quote is left open.
     pub fn split(&mut self, line: &str, cells: &mut Cells) -> bool {
         cells.clear();
         if self.separator == b' ' {

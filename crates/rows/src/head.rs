@@ -1,16 +1,21 @@
 //! Works out from a table's first lines how it is separated, and which of them are its header.
 
 use crate::cells::{Cells, Splitter};
-use crate::clock::names_a_time;
+use crate::heading::names_a_time;
 use crate::layout::Header;
-use crate::time::{OfDay, Time};
+use crate::preamble::{DatedLine, channels, is_a_ruler, serial_number, unit_above};
+use crate::time::{self, OfDay, Time};
 use crate::value::{Decimal, Value, is_a_number};
 
-const SEPARATORS: [u8; 4] = *b"\t;,|";
+pub const SEPARATORS: [u8; 4] = *b"\t;,|";
 /// So many of the last lines stand for the rows.
 const SAMPLE: usize = 9;
 /// The headings are at most so far above the first row.
 const HEADER_LINES: usize = 4;
+/// So many lines of words above rows with no headings are a preamble, and no messages of the logger's.
+const PREAMBLE_LINES: usize = 3;
+/// What a spreadsheet writes for a value that it lacks.
+const ERRORS: [&str; 7] = ["#N/A", "#VALUE!", "#DIV/0!", "#REF!", "#NUM!", "#NAME?", "#NULL!"];
 const UNITS: [&str; 16] =
     ["m", "cm", "mm", "ft", "s", "%", "c", "°c", "degc", "deg c", "v", "volts", "hpa", "kpa", "m/s", "-"];
 
@@ -19,6 +24,10 @@ pub struct Head {
     pub header: Header,
     /// So many lines are the header and what stands above it.
     pub lines: usize,
+    /// Those of them that could be rows.
+    pub doubtful: Vec<usize>,
+    /// How many values the first row has, if there is one.
+    pub row_width: Option<usize>,
 }
 
 /// One line that is neither blank nor a comment.
@@ -32,10 +41,50 @@ struct Seen {
 
 impl Head {
     /// `None` if the lines have no row yet, unless no more will come.
-    pub fn of(lines: &[&str], are_all: bool) -> Option<Self> {
+    ///
+    /// No line that could be a dated row passes as a part of the header. If some are a table of their own, this is its head.
+    pub fn of(mut lines: &[&str], are_all: bool) -> Option<Self> {
+        loop {
+            let mut head = Self::of_last_table(lines, are_all)?;
+            let above = (0..head.lines).filter(|&at| !lines[at].trim().is_empty());
+            let dated_at = |at: usize| DatedLine::of(lines[at].trim_start_matches('#'), head.separator);
+            let above = Vec::from_iter(above.map(|at| (at, dated_at(at))));
+            let table = (0..above.len()).filter(|&it| !is_a_comment(lines[above[it].0])).find_map(|start| {
+                let first = above[start].1.as_ref()?;
+                let run = above[start..]
+                    .iter()
+                    .map_while(|(at, it)| Some((*at, it.as_ref().filter(|it| first.is_shaped_as(it))?)));
+                let is_headed =
+                    above[..start].iter().rev().take(HEADER_LINES).any(|it| first.is_under(lines[it.0]));
+                let goes_on = run.clone().nth(1).is_some_and(|next| first.goes_on_in(next.1));
+                run.last().filter(|_| is_headed || goes_on).map(|it| it.0 + 1)
+            });
+            if let Some(end) = table.filter(|&it| it < lines.len()) {
+                lines = &lines[..end];
+                continue;
+            }
+            let is_doubtful = |it: &DatedLine| {
+                head.row_width.is_none_or(|width| [width, head.header.headings.len()].contains(&it.width()))
+            };
+            head.doubtful =
+                above.iter().filter(|it| it.1.as_ref().is_some_and(is_doubtful)).map(|it| it.0).collect();
+            return Some(head);
+        }
+    }
+
+    /// Whether its headings name every value of the first row.
+    pub fn fits_its_rows(&self) -> bool {
+        self.row_width.is_none_or(|it| it <= self.header.headings.len())
+    }
+
+    fn new(separator: u8, header: Header, lines: usize, row: Option<&Seen>) -> Self {
+        Self { separator, header, lines, doubtful: Vec::new(), row_width: row.map(|it| it.cells.width()) }
+    }
+
+    fn of_last_table(lines: &[&str], are_all: bool) -> Option<Self> {
         let separator = separator(lines);
         let mut splitter = Splitter::new(separator);
-        let texts = lines.iter().enumerate().filter(|it| !is_a_comment(it.1));
+        let texts = lines.iter().enumerate().filter(|it| !is_a_comment(it.1) && !is_a_ruler(it.1));
         let seen = Vec::from_iter(texts.filter_map(|(at, line)| Seen::of(at, line, &mut splitter)));
         let mut titles = seen.iter().take(HEADER_LINES).take_while(|it| !it.is_plainly_a_row());
         if let Some(at) = titles.position(|it| it.cells.get(0) == "TOA5") {
@@ -44,11 +93,12 @@ impl Head {
         }
         let Some(first) = first_row(&seen) else { return are_all.then(|| Self::of_words(separator, &seen)) };
         let (above, row) = (&seen[..first], &seen[first]);
-        let mut head = Self { separator, header: Header::of(Vec::new()), lines: 0 };
+        let mut head = Self::new(separator, Header::of(Vec::new()), 0, Some(row));
         // What stands between two copies of the headings is no preamble, though it may not look like the later rows.
         let first_copy = |at: usize| above.iter().position(|it| lines[it.at] == lines[above[at].at]);
-        if let Some(names) = headings(above, row).and_then(first_copy) {
-            let is_as_wide = |it: &&Seen| it.values == 0 && it.cells.len() >= row.cells.width().max(2);
+        if let Some(names) = headings(above, row, separator).and_then(first_copy) {
+            let is_as_wide =
+                |it: &&Seen| it.has_no_reading(row) && it.cells.len() >= row.cells.width().max(2);
             let under = Vec::from_iter(above[names + 1..].iter().take(HEADER_LINES).take_while(is_as_wide));
             head.lines = under.last().map_or(above[names].at, |it| it.at) + 1;
             head.header.headings = above[names].texts();
@@ -56,7 +106,13 @@ impl Head {
                 under.first().filter(|it| !it.gives_rdb_widths()).map_or(Vec::new(), |it| it.texts());
         } else {
             // A title may stand above rows that have no headings, or a comment may have those.
-            head.lines = above.iter().take_while(|it| it.values == 0).last().map_or(0, |it| it.at + 1);
+            head.lines = preamble(above, row).last().map_or(0, |it| it.at + 1);
+            let channels = channels(&lines[..head.lines]);
+            if !channels.is_empty() && row.date == Some(0) && channels.len() + 2 == row.cells.width() {
+                let columns = [("Date", ""), ("Time", "")].into_iter().chain(channels);
+                (head.header.headings, head.header.units) =
+                    columns.map(|it| (it.0.to_owned(), it.1.to_owned())).unzip();
+            }
             let comments = lines[..row.at]
                 .iter()
                 .rev()
@@ -76,12 +132,18 @@ impl Head {
         if head.header.headings.first().is_some_and(|it| it.starts_with("Plot Title:")) {
             head.header.headings.remove(0);
         }
+        // Blanks part a time from its date, and from its AM or PM, though one heading names them all.
         if let (b' ', Some(date)) = (separator, row.date)
-            && head.header.headings.len() + 1 == row.cells.len()
-            && date < head.header.headings.len()
             && OfDay::of(row.cells.get(date + 1)).is_some()
         {
-            head.header.headings.insert(date + 1, String::new());
+            let pieces = 2 + usize::from(time::is_after_noon(row.cells.get(date + 2)).is_some());
+            for names in [&mut head.header.headings, &mut head.header.units] {
+                let lacking = row.cells.len().saturating_sub(names.len());
+                if lacking < pieces && date + pieces - lacking <= names.len() {
+                    let at = date + pieces - lacking;
+                    names.splice(at..at, vec![String::new(); lacking]);
+                }
+            }
         }
         let preamble = &lines[..head.lines.saturating_sub(1)];
         head.header.instrument = serial_number(preamble).unwrap_or_default().to_owned();
@@ -89,7 +151,6 @@ impl Head {
             head.header.units =
                 head.header.headings.iter().map(|it| unit_above(it, preamble).to_owned()).collect();
         }
-        head.header.decimal = decimal(separator, &seen[first..]);
         Some(head)
     }
 
@@ -97,7 +158,7 @@ impl Head {
         // Someone may have put a title under its first line.
         let titles = seen[1..].iter().take(HEADER_LINES).take_while(|it| it.is_a_title()).count();
         let (about, header) =
-            (&seen[0].cells, seen[1 + titles..].iter().take(3).take_while(|it| it.values == 0));
+            (&seen[0].cells, seen[1 + titles..].iter().take(3).take_while(|it| !it.is_a_record()));
         let texts = |at: usize| header.clone().nth(at).map_or(Vec::new(), Seen::texts);
         // The line of processing is blank in a table that has none.
         let lines = header.clone().last().map_or(seen[0].at, |it| it.at) + 1;
@@ -105,10 +166,10 @@ impl Head {
             headings: texts(0),
             units: texts(1),
             instrument: format!("{} {}", about.get(3), about.get(7)),
-            decimal: decimal(separator, seen.get(4 + titles..).unwrap_or_default()),
             is_strict: true,
+            has_new_names: false,
         };
-        Self { separator, header, lines }
+        Self::new(separator, header, lines, seen.iter().find(|it| it.at >= lines))
     }
 
     /// Of lines with no number and no date, which are a header that has no rows yet, or a table of words.
@@ -119,7 +180,7 @@ impl Head {
         let names = timed.or(seen.iter().find(|it| it.cells.filled() == widest));
         let last = if timed.is_some() { seen.last() } else { names };
         let header = Header::of(names.map_or(Vec::new(), Seen::texts));
-        Self { separator, header, lines: last.map_or(0, |it| it.at + 1) }
+        Self::new(separator, header, last.map_or(0, |it| it.at + 1), None)
     }
 }
 
@@ -150,6 +211,21 @@ impl Seen {
         self.values > 1 && (self.values == self.cells.filled() || self.date == Some(0))
     }
 
+    /// In TOA5, whose units may be numbers.
+    fn is_a_record(&self) -> bool {
+        self.date.is_some() || is_a_number(self.cells.get(0))
+    }
+
+    /// Whether it has only words, and perhaps the unit of a ratio, which is 1.
+    fn has_no_reading(&self, row: &Self) -> bool {
+        let is_a_word = |cell: &str| !is_a_value(cell) || ["1", "1e-3", "1e-6", "0.001"].contains(&cell);
+        let lacks_the_date = |at: usize| !self.cells.get(at).bytes().any(|it| it.is_ascii_digit());
+        self.values == 0
+            || row.date.is_some_and(lacks_the_date)
+                && self.values < self.cells.filled()
+                && self.cells.iter().all(is_a_word)
+    }
+
     /// Such as `time,10,20,30`.
     fn has_numbers_for_headings(&self, row: &Self) -> bool {
         let at = row.date.unwrap_or(0);
@@ -161,9 +237,10 @@ impl Seen {
 
     /// Such as `5s 15s 20d`.
     fn gives_rdb_widths(&self) -> bool {
-        self.cells
-            .iter()
-            .all(|it| matches!(it.trim_start_matches(|it: char| it.is_ascii_digit()), "s" | "d" | "n"))
+        self.cells.iter().all(|cell| match cell.trim_start_matches(|it: char| it.is_ascii_digit()) {
+            "s" | "d" | "n" => true,
+            kind => kind != cell && ["S", "D", "N"].contains(&kind),
+        })
     }
 
     fn gives_units(&self) -> bool {
@@ -177,6 +254,7 @@ impl Seen {
 /// HOBO's first heading is a lone `#`.
 pub fn is_a_comment(line: &str) -> bool {
     matches!(line.as_bytes(), [b'#', rest @ ..] if rest.first().is_none_or(|it| !SEPARATORS.contains(it)))
+        && !ERRORS.iter().any(|it| line.starts_with(it))
 }
 
 pub fn is_a_value(cell: &str) -> bool {
@@ -188,6 +266,11 @@ fn separator(lines: &[&str]) -> u8 {
     let sample = Vec::from_iter(
         lines.iter().rev().filter(|it| !is_a_comment(it) && !it.trim().is_empty()).take(SAMPLE),
     );
+    // A date shows where a row's cells part, though its fractions have commas.
+    let last = sample.iter().find(|it| it.bytes().any(|it| it.is_ascii_digit()));
+    if last.and_then(|it| DatedLine::of(it, b' ')).is_some_and(|it| it.separator == b' ') {
+        return b' ';
+    }
     let score = |separator: u8| {
         let (mut splitter, mut cells) = (Splitter::new(separator), Cells::default());
         let (mut values, mut splits) = (0, 0);
@@ -224,7 +307,7 @@ fn first_row(seen: &[Seen]) -> Option<usize> {
 }
 
 /// Which of the lines above the first row names its columns.
-fn headings(above: &[Seen], row: &Seen) -> Option<usize> {
+fn headings(above: &[Seen], row: &Seen, separator: u8) -> Option<usize> {
     let may_name = |it: &Seen| it.values == 0 || it.has_numbers_for_headings(row);
     let is_wide = |it: &Seen| it.cells.filled() >= row.cells.filled().min(2);
     let last = above.iter().rposition(|it| may_name(it) && is_wide(it))?;
@@ -234,30 +317,34 @@ fn headings(above: &[Seen], row: &Seen) -> Option<usize> {
     let names_the_time = |at: &&usize| names_a_time(above[**at].cells.get(row.date.unwrap_or(0)));
     let names = || near.iter().filter(|&&at| !above[at].gives_units());
     let fullest = names().filter(covers).rev().max_by_key(|&&at| above[at].cells.filled());
-    names().filter(covers).find(names_the_time).or(fullest).copied().or(Some(last))
+    let mut found = names().filter(covers).find(names_the_time).or(fullest).copied().unwrap_or(last);
+    // A line of units may name the time too, as `UTC` does. It then stands under one that has as many names.
+    let time = row.date.unwrap_or(0);
+    while let Some(upper) = found.checked_sub(1).filter(|it| near.contains(it)).map(|at| &above[at])
+        && names_the_time(&&found)
+        && upper.cells.filled() >= above[found].cells.filled()
+        && upper.cells.width() >= row.cells.width()
+        && (names_a_time(upper.cells.get(time)) || time::zone_of(above[found].cells.get(time)).is_some())
+        && !upper.cells.get(time).is_empty()
+    {
+        found -= 1;
+    }
+    // Any line of a preamble has words, and no header is better than that.
+    let is_beside_the_rows = above[found + 1..].iter().all(|it| it.has_no_reading(row) && is_wide(it));
+    let may_be_chance = row.date.is_some() && (separator == b' ' || !covers(&&found));
+    let is_timed = above[found].cells.iter().take(time + 2).any(names_a_time);
+    (!may_be_chance || is_beside_the_rows || is_timed).then_some(found)
 }
 
-fn decimal(separator: u8, rows: &[Seen]) -> Decimal {
-    let shown = rows.iter().flat_map(|it| it.cells.iter()).find_map(Decimal::shown_by);
-    let has_commas =
-        || rows.iter().flat_map(|it| it.cells.iter()).any(|it| it.contains(',') && is_a_number(it));
-    shown.unwrap_or_else(|| if separator == b';' && has_commas() { Decimal::Comma } else { Decimal::Point })
-}
-
-/// As in `SN = 4D02-0001`, or in `Serial_number:` with the number on the next line.
-fn serial_number<'a>(preamble: &[&'a str]) -> Option<&'a str> {
-    let words = preamble
-        .iter()
-        .flat_map(|it| it.split([' ', '\t', ':', '=', ',', ';', '"', '#']))
-        .filter(|it| !it.is_empty());
-    let is = |word: &str, any: &[&str]| any.iter().any(|it| it.eq_ignore_ascii_case(word));
-    let mut after = words.skip_while(|it| !is(it, &["sn", "s/n", "serial", "serial_number"])).skip(1);
-    after.find(|it| !is(it, &["number", "no", "no."])).filter(|it| it.bytes().any(|it| it.is_ascii_digit()))
-}
-
-/// Solinst's preamble has each heading on a line of its own, and under that such a line as `UNIT: m`.
-fn unit_above<'a>(heading: &str, preamble: &[&'a str]) -> &'a str {
-    let bare = |line: &'a str| line.trim_end_matches([',', ';']).trim();
-    let mut pairs = preamble.windows(2).filter(|it| bare(it[0]) == heading);
-    pairs.find_map(|it| bare(it[1]).strip_prefix("UNIT:")).map_or("", str::trim)
+/// Which of the lines above rows with no headings say something else.
+fn preamble<'a>(above: &'a [Seen], row: &Seen) -> &'a [Seen] {
+    let is_of_words = |it: &&Seen| it.values == 0;
+    if row.date.is_none() || above.iter().filter(is_of_words).count() < PREAMBLE_LINES {
+        return &above[..above.iter().take_while(is_of_words).count()];
+    }
+    let end = above.iter().rposition(|it| is_of_words(&it)).map_or(0, |last| last + 1);
+    // Solinst's ends with the number of rows.
+    let is_counted = above[end - 1].cells.get(0).starts_with('[')
+        && above.get(end).is_some_and(|it| it.cells.width() == 1);
+    &above[..end + usize::from(is_counted)]
 }

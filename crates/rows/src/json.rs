@@ -78,6 +78,9 @@ impl<'de> Visitor<'de> for Object<'_> {
                 Object { path, depth: depth + 1, keys, cells }.read(value.get()).map_err(M::Error::custom)?;
             } else {
                 keys.push(path);
+                if value.get().starts_with('"') {
+                    cells.mark_string();
+                }
                 cells.push(&unquoted(value.get()).map_err(M::Error::custom)?);
             }
         }

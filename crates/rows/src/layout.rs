@@ -3,9 +3,10 @@
 use std::collections::{HashMap, HashSet};
 
 use crate::cells::Cells;
-use crate::clock::{Clock, names_a_time};
+use crate::heading::names_a_time;
 use crate::row::seed;
-use crate::value::Decimal;
+use crate::timing::{TimeColumn, Timing};
+use crate::value::{Decimal, is_a_code, is_a_number};
 
 const RECORD_NUMBERS: [&str; 4] = ["record", "recnum", "recnbr", "#"];
 
@@ -17,6 +18,8 @@ pub struct Column {
     /// What the header's line of units says, or nothing.
     pub unit: String,
     pub(crate) cell: usize,
+    /// Whether it has such values as `00A0`, so that `0010` is no number either.
+    pub(crate) has_codes: bool,
     pub(crate) seed: u64,
 }
 
@@ -30,22 +33,34 @@ pub struct Layout {
     /// Whether a column numbers the rows, so that equal rows are one reading.
     pub is_numbered: bool,
     pub(crate) header: Header,
-    pub(crate) clock: Option<Clock>,
+    pub(crate) timing: Timing,
+    pub(crate) decimal: Decimal,
+    marks: Marks,
     /// How many cells a whole row has.
     pub(crate) width: usize,
     pub(crate) seed: u64,
 }
 
-/// What a layout is made from, beside a first row.
+/// What the rows have shown of the mark of their fractions.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Marks {
+    Nothing,
+    /// Only such numbers as `1,234`.
+    Doubtful,
+    Proof,
+}
+
+/// What a layout is made from, beside its first rows.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Header {
     /// None if the table has no header.
     pub headings: Vec<String>,
     pub units: Vec<String>,
     pub instrument: String,
-    pub decimal: Decimal,
     /// Whether its logger writes every cell of every row.
     pub is_strict: bool,
+    /// Whether it follows a header with which it has no name in common, and so may be a message.
+    pub has_new_names: bool,
 }
 
 impl Header {
@@ -54,9 +69,19 @@ impl Header {
             headings,
             units: Vec::new(),
             instrument: String::new(),
-            decimal: Decimal::Point,
             is_strict: false,
+            has_new_names: false,
         }
+    }
+
+    /// Whether both name one column that is not the time.
+    pub fn shares_a_name_with(&self, other: &Self) -> bool {
+        let names = HashSet::<_>::from_iter(other.headings.iter().map(|it| without_serial(it)));
+        self.headings == other.headings
+            || self
+                .headings
+                .iter()
+                .any(|it| !it.is_empty() && !names_a_time(it) && names.contains(without_serial(it)))
     }
 }
 
@@ -68,40 +93,116 @@ impl Layout {
 
     /// The heading of a column that sounds like the time, if no date was found in any.
     pub fn unread_time(&self) -> Option<&str> {
-        self.header.headings.iter().find(|it| self.clock.is_none() && names_a_time(it)).map(String::as_str)
+        self.header
+            .headings
+            .iter()
+            .find(|it| self.timing.clock.is_none() && names_a_time(it))
+            .map(String::as_str)
     }
 
-    pub(crate) fn new(header: Header, row: &Cells) -> Self {
-        let clock = Clock::find(&header.headings, row);
+    /// Whether its rows have no header, and could be more of those under `earlier`'s. Their columns then match one by one.
+    pub fn fits_under(&self, earlier: &Self) -> bool {
+        !self.has_header()
+            && earlier.has_header()
+            && self.width == earlier.width
+            && self.columns.iter().map(|it| it.cell).eq(earlier.columns.iter().map(|it| it.cell))
+    }
+
+    /// The one that some rows show. `earlier` is that of the rows above them, under the same header.
+    pub(crate) fn new(
+        header: Header,
+        rows: &[Cells],
+        separator: u8,
+        asked: TimeColumn,
+        earlier: Option<&Self>,
+    ) -> Self {
+        let keeps_timing =
+            |it: &&Self| it.timing.clock.is_some() && !rows.iter().any(|row| it.timing.is_news(row));
+        let timing = earlier
+            .filter(keeps_timing)
+            .map_or_else(|| Timing::of(&header, rows, asked), |it| it.timing.clone());
+        let (decimal, marks) = match earlier {
+            Some(it) if it.marks == Marks::Proof => (it.decimal, it.marks),
+            _ if header.is_strict && separator == b',' => (Decimal::Point, Marks::Proof),
+            _ => decimal_of(rows, separator),
+        };
+        let mut widths = Vec::from_iter(rows.iter().map(Cells::width));
+        widths.sort_unstable();
         let named = header.headings.iter().rposition(|it| !it.is_empty()).map_or(0, |last| last + 1);
-        let width = named.max(row.width().min(if named == 0 { usize::MAX } else { header.headings.len() }));
-        let heading = |at: usize| header.headings.get(at).map_or("", String::as_str);
-        let mut uses = HashMap::<_, usize>::new();
-        (0..width).for_each(|at| *uses.entry(without_serial(heading(at))).or_default() += 1);
-        let mut taken = HashSet::new();
-        let cells = (0..width).filter(|&at| !clock.as_ref().is_some_and(|it| it.uses(at)));
-        let columns = Vec::from_iter(cells.map(|cell| {
-            let mut name = match without_serial(heading(cell)) {
-                "" => format!("column{}", cell + 1),
-                short if uses[short] == 1 => short.to_owned(),
-                _ => heading(cell).to_owned(),
-            };
-            while !taken.insert(name.clone()) {
-                name = format!("{name}_{}", cell + 1);
-            }
-            Column {
-                seed: seed(&name),
-                unit: header.units.get(cell).cloned().unwrap_or_default(),
-                name,
-                cell,
-            }
-        }));
+        let usual = widths.get(widths.len().saturating_sub(1) / 2).copied().unwrap_or(0);
         let serial =
             header.headings.iter().find_map(|it| it.split("LGR S/N: ").nth(1)?.split([',', ')']).next());
         let instrument = serial.unwrap_or(&header.instrument).to_owned();
+        let (columns, seed) = (Vec::new(), seed(&instrument));
+        let bare =
+            Self { columns, instrument, is_numbered: false, header, timing, decimal, marks, width: 0, seed };
+        let has_codes = |at: usize| {
+            let cells = || rows.iter().map(|it| it.get(at)).filter(|it| !it.is_empty());
+            cells().find(|it| is_a_code(it)).is_some_and(|code| cells().all(|it| it.len() == code.len()))
+        };
+        bare.with_columns(named.max(usual).max(earlier.map_or(0, |it| it.width)), has_codes)
+    }
+
+    /// For a row with more values than those before it.
+    pub(crate) fn widened(&self, width: usize) -> Self {
+        let coded = HashSet::<_>::from_iter(self.columns.iter().filter(|it| it.has_codes).map(|it| it.cell));
+        self.clone().with_columns(width, |at| coded.contains(&at))
+    }
+
+    /// Whether more rows could show better how to read them.
+    pub(crate) fn is_in_doubt(&self) -> bool {
+        self.marks == Marks::Doubtful || self.timing.is_in_doubt()
+    }
+
+    /// Whether a row shows something of how to read it that the earlier ones did not.
+    #[inline]
+    pub(crate) fn is_news(&self, row: &Cells) -> bool {
+        let shows_a_mark = |cell: &str| {
+            cell.contains(',')
+                && is_a_number(cell)
+                && (self.marks == Marks::Nothing || Decimal::shown_by(cell).is_some())
+        };
+        self.marks != Marks::Proof && row.iter().any(shows_a_mark) || self.timing.is_news(row)
+    }
+
+    fn with_columns(self, width: usize, has_codes: impl Fn(usize) -> bool) -> Self {
+        let heading = |at: usize| self.header.headings.get(at).map_or("", String::as_str);
+        let cells = (0..width).filter(|&at| !self.timing.clock.as_ref().is_some_and(|it| it.uses(at)));
+        let mut uses = HashMap::<_, usize>::new();
+        (0..width).for_each(|at| *uses.entry(without_serial(heading(at))).or_default() += 1);
+        let names = Vec::from_iter(cells.map(|cell| match without_serial(heading(cell)) {
+            "" => (cell, format!("column{}", cell + 1)),
+            short if uses[short] == 1 => (cell, short.to_owned()),
+            _ => (cell, heading(cell).to_owned()),
+        }));
+        // For each name, how often it has come, and how often it does.
+        let mut turns = HashMap::<_, (usize, usize)>::new();
+        names.iter().for_each(|it| turns.entry(&it.1).or_default().1 += 1);
+        let columns = Vec::from_iter(names.iter().map(|(cell, name)| {
+            let (turn, count) = turns.get(name).map(|it| (it.0 + 1, it.1)).expect("each name was counted");
+            turns.insert(name, (turn, count));
+            // Equal headings go by their order among themselves, which another column does not change.
+            let mut name = if turn == 1 { name.clone() } else { format!("{name}_{turn}of{count}") };
+            while turn > 1 && turns.contains_key(&name) {
+                name.push('_');
+            }
+            let unit = self.header.units.get(*cell).cloned().unwrap_or_default();
+            Column { seed: seed(&name), unit, name, cell: *cell, has_codes: has_codes(*cell) }
+        }));
         let is_numbered =
             columns.iter().any(|it| RECORD_NUMBERS.iter().any(|name| name.eq_ignore_ascii_case(&it.name)));
-        Self { seed: seed(&instrument), columns, instrument, is_numbered, header, clock, width }
+        Self { columns, is_numbered, width, ..self }
+    }
+}
+
+fn decimal_of(rows: &[Cells], separator: u8) -> (Decimal, Marks) {
+    let mut cells = rows.iter().flat_map(Cells::iter);
+    if let Some(shown) = cells.clone().find_map(Decimal::shown_by) {
+        (shown, Marks::Proof)
+    } else if cells.any(|it| it.contains(',') && is_a_number(it)) {
+        (if separator == b';' { Decimal::Comma } else { Decimal::Point }, Marks::Doubtful)
+    } else {
+        (Decimal::Point, Marks::Nothing)
     }
 }
 

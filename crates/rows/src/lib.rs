@@ -12,28 +12,40 @@
 //! assert_eq!(shared(&whole, &saved_again), Shared::Dated);
 //! ```
 
+mod body;
 mod cells;
 mod clock;
 mod head;
+mod heading;
+mod joining;
 mod json;
 mod layout;
+mod line;
 mod lines;
 mod parser;
+mod preamble;
 mod reach;
+mod remark;
 mod row;
 mod sharing;
 mod time;
+mod timing;
 mod value;
+mod zone;
 
 pub use encoding_rs::Encoding;
+pub use heading::Heading;
 pub use layout::{Column, Layout};
+pub use line::{Kind, Line, Why};
 pub use lines::Unreadable;
-pub use parser::{Kind, Line, Options, Parser, Why};
+pub use parser::{Options, Parser};
 pub use reach::{Surveyor, is_no_text};
+pub use remark::Remark;
 pub use row::{Row, RowId};
 pub use sharing::{Gatherer, RowSet, Shared, shared};
 pub use time::{DateOrder, Stamp, Time, Unordered};
+pub use timing::TimeColumn;
 pub use value::Value;
 
 /// Whatever is kept of this crate's answers is marked with this. Raise it when any text would be read differently.
-pub const VERSION: u32 = 2;
+pub const VERSION: u32 = 3;

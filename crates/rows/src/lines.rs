@@ -5,6 +5,8 @@ use std::io::Write;
 use encoding_rs::{Decoder, Encoding};
 use flate2::write::MultiGzDecoder;
 
+use crate::line::Why;
+
 /// A longer line is cut here, and is not understood.
 pub const MAX_LINE_BYTES: usize = 1 << 20;
 const STEP_BYTES: usize = 32 << 10;
@@ -46,6 +48,26 @@ pub enum Ending {
     /// Its start is missing.
     Torn,
     TooLong,
+    /// Zero bytes stand within it, and its text shows where.
+    Holed,
+    /// Zero bytes stand before it, and perhaps in place of its start.
+    AfterZeros,
+}
+
+impl Ending {
+    /// Why such a line cannot be read, whatever it has.
+    pub fn damage(self) -> Option<Why> {
+        match self {
+            Self::Whole | Self::Unended | Self::AfterZeros => None,
+            Self::Torn => Some(Why::Torn),
+            Self::TooLong => Some(Why::TooLong),
+            Self::Holed => Some(Why::Zeros),
+        }
+    }
+
+    pub fn is_sound(self) -> bool {
+        self.damage().is_none()
+    }
 }
 
 pub type Each<'a> = &'a mut dyn FnMut(&str, Ending);
@@ -69,6 +91,8 @@ struct Text {
     open: String,
     ending: Ending,
     follows_a_return: bool,
+    /// How many zero bytes have come since the last other.
+    zeros: usize,
 }
 
 impl Lines {
@@ -79,6 +103,7 @@ impl Lines {
             open: String::new(),
             ending: Ending::Whole,
             follows_a_return: false,
+            zeros: 0,
         };
         Self { packing: Packing::Unknown(Vec::new()), text }
     }
@@ -94,7 +119,9 @@ impl Lines {
 
     /// Whether a line ends in the file's bytes where it ends in its text.
     pub fn has_plain_endings(&self) -> bool {
-        matches!(self.packing, Packing::Plain) && self.text.decoder.encoding().is_ascii_compatible()
+        matches!(self.packing, Packing::Plain)
+            && self.text.zeros == 0
+            && self.text.decoder.encoding().is_ascii_compatible()
     }
 
     pub fn feed(&mut self, mut bytes: &[u8], each: Each) -> Result<(), Unreadable> {
@@ -106,6 +133,11 @@ impl Lines {
             } else if start == GZIP {
                 self.packing = Packing::Gzip(Box::new(MultiGzDecoder::new(Vec::new())));
                 self.feed(GZIP, each)?;
+            } else if let Some(encoding) = utf16_of(start) {
+                if start.len() == 4 {
+                    self.text.decoder = encoding.new_decoder();
+                    self.take_for_plain(each);
+                }
             } else if !GZIP.starts_with(start) && !NOT_TEXT.iter().any(|(magic, _)| magic.starts_with(start))
             {
                 self.take_for_plain(each);
@@ -154,6 +186,17 @@ impl Lines {
     }
 }
 
+/// The UTF-16 that a file with no byte-order mark may be in, if every other byte is zero.
+fn utf16_of(start: &[u8]) -> Option<&'static Encoding> {
+    let alternates =
+        |first_zero| start.iter().enumerate().all(|(at, &it)| (it == 0) == (at % 2 == first_zero));
+    [encoding_rs::UTF_16BE, encoding_rs::UTF_16LE]
+        .into_iter()
+        .enumerate()
+        .find(|it| alternates(it.0))
+        .map(|it| it.1)
+}
+
 impl Text {
     fn feed(&mut self, mut bytes: &[u8], is_last: bool, each: Each) {
         let mut decoded = std::mem::take(&mut self.decoded);
@@ -163,15 +206,37 @@ impl Text {
             let (result, read, _) = self.decoder.decode_to_string(bytes, &mut decoded, is_last);
             bytes = &bytes[read..];
             // A card that lost power leaves zeros where it had not written yet. DOS ends a file with Ctrl-Z.
-            if memchr::memchr2(0, 0x1a, decoded.as_bytes()).is_some() {
-                decoded.retain(|it| it != '\0' && it != '\x1a');
+            let mut rest = decoded.as_str();
+            while !rest.is_empty() {
+                let (text, after) =
+                    rest.split_at(memchr::memchr2(0, 0x1a, rest.as_bytes()).unwrap_or(rest.len()));
+                self.end_zeros(text);
+                self.split(text, each);
+                rest = after.trim_start_matches(['\0', '\x1a']);
+                self.zeros = self.zeros.saturating_add(after.len() - rest.len());
             }
-            self.split(&decoded, each);
             if result == encoding_rs::CoderResult::InputEmpty {
                 break;
             }
         }
         self.decoded = decoded;
+    }
+
+    /// Marks the line in which zeros end, if this text follows some. One at either end of a line only ends a string of C.
+    fn end_zeros(&mut self, text: &str) {
+        if self.zeros == 0 || text.is_empty() {
+            return;
+        }
+        let (is_at_its_start, is_at_its_end) = (self.open.is_empty(), text.starts_with(['\r', '\n']));
+        if std::mem::take(&mut self.zeros) == 1 && (is_at_its_start || is_at_its_end) {
+            return;
+        } else if is_at_its_start && !is_at_its_end {
+            self.ending = if self.ending == Ending::Whole { Ending::AfterZeros } else { self.ending };
+        } else if self.ending != Ending::TooLong {
+            self.ending = Ending::Holed;
+            self.extend("\u{2400}");
+        }
+        self.follows_a_return = false;
     }
 
     fn split(&mut self, text: &str, each: Each) {
@@ -208,8 +273,9 @@ impl Text {
 
     fn abandon_line(&mut self, each: Each) {
         if !self.open.is_empty() {
-            each(&self.open, if self.ending == Ending::Whole { Ending::Unended } else { self.ending });
+            each(&self.open, if self.ending.is_sound() { Ending::Unended } else { self.ending });
         }
+        self.zeros = 0;
         self.open.clear();
     }
 }

@@ -1,85 +1,38 @@
-//! Tells what each line of a file is.
+//! Tells what each line of a file is, and holds lines back until enough have come to judge them by.
 
-use std::collections::HashSet;
-use std::sync::Arc;
+use std::collections::VecDeque;
 
 use encoding_rs::Encoding;
 
-use crate::cells::{Cells, MAX_COLUMNS, Splitter};
-use crate::clock::{Clock, names_only_a_time};
-use crate::head::{Head, is_a_comment, is_a_value};
-use crate::json;
-use crate::layout::{Header, Layout};
+use crate::body::{Body, Json, NoRow};
+use crate::cells::Cells;
+use crate::head::{Head, is_a_comment};
+use crate::joining::Joiner;
+use crate::line::{Kind, Line, Why};
 use crate::lines::{Ending, Lines, Unreadable};
+use crate::preamble::{DatedLine, is_a_footer};
 use crate::row::Row;
-use crate::time::{DateOrder, Time};
-use crate::value::is_a_number;
+use crate::time::DateOrder;
+use crate::timing::TimeColumn;
 
-/// A file's header is worked out from at most this much of its start.
-const HEAD_LINES: usize = 1000;
-const HEAD_BYTES: usize = 1 << 20;
-/// So many lines in a row that begin with a value are rows, and no preamble.
+/// At most this much is held back.
+const HELD_LINES: usize = 1000;
+const HELD_BYTES: usize = 1 << 20;
+/// So many lines in a row that begin with a value are rows, and no preamble. As many show how to read them, unless they
+/// leave a doubt.
 const ENOUGH_ROWS: usize = 24;
-/// JSON lines may take turns among so many sets of keys, and still share layouts.
-const JSON_LAYOUTS: usize = 16;
 
 /// What a person knows of a file that its bytes do not say.
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
-    /// How to read such a date as `03/04/2027`. With it, no row's time is [`Time::Unordered`].
+    /// How to read such a date as `03/04/2027`. With it, no row's time is [`Unordered`](crate::Time::Unordered).
     pub order: Option<DateOrder>,
     /// That of a file with no byte-order mark. What is not of it becomes U+FFFD.
     pub encoding: &'static Encoding,
     /// Whether a last line with no ending is whole.
     pub takes_unended: bool,
-}
-
-/// One line of a file.
-#[derive(Clone, Copy)]
-pub struct Line<'a> {
-    /// The first is 1.
-    pub number: u64,
-    /// Without its ending.
-    pub text: &'a str,
-    /// What it is.
-    pub kind: Kind<'a>,
-}
-
-/// What a line is.
-#[derive(Clone, Copy)]
-pub enum Kind<'a> {
-    /// A reading.
-    Row(Row<'a>),
-    /// Headings, units, a title or a comment.
-    Header,
-    /// Nothing but blanks and separators.
-    Blank,
-    /// The last line, if it has no ending, since its last value may be cut short.
-    Unended,
-    /// Anything else.
-    NotUnderstood(Why),
-}
-
-/// Why a line is not understood.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
-#[allow(missing_docs)]
-pub enum Why {
-    #[error("it has more values than the header has names")]
-    TooManyValues,
-    #[error("it has too few values")]
-    TooFewValues,
-    #[error("it has no date where the other rows have theirs")]
-    NoTime,
-    #[error("there is no such date, with day and month in that order")]
-    NoSuchDate,
-    #[error("a quote is left open")]
-    OpenQuote,
-    #[error("it is not one JSON object")]
-    NotJson,
-    #[error("its start is missing")]
-    Torn,
-    #[error("it is longer than 1 MiB, or has over 4,096 values")]
-    TooLong,
+    /// Which column gives the time, where several could.
+    pub time: TimeColumn,
 }
 
 type Sink<'a> = &'a mut dyn FnMut(Line);
@@ -87,39 +40,57 @@ type Sink<'a> = &'a mut dyn FnMut(Line);
 /// Reads one file. Every line is told once and in order, however the bytes are cut into pieces.
 pub struct Parser {
     lines: Lines,
+    joiner: Joiner,
     table: Table,
     failure: Option<Unreadable>,
+    /// Whether a flush has made it judge by fewer lines than it would have.
+    has_hurried: bool,
 }
 
 struct Table {
     options: Options,
-    lines_seen: u64,
-    /// Lines that wait until it is known which of them are the header.
-    held: Vec<(String, Ending)>,
-    held_bytes: usize,
-    rows_in_a_row: usize,
+    lines_told: u64,
+    /// The lines up to this one have been evidence of how rows are read.
+    lines_weighed: u64,
+    held: Held,
+    /// Lines that were held, and have their turn again.
+    freed: VecDeque<(String, Ending)>,
     body: Option<Body>,
     is_binary: bool,
     cells: Cells,
 }
 
-enum Body {
-    Separated(Box<Separated>),
-    Json { keys: Cells, layouts: Vec<Arc<Layout>> },
+#[derive(Default)]
+struct Held {
+    lines: Vec<(String, Ending)>,
+    bytes: usize,
+    awaited: Awaited,
+    /// How many of the last lines look like rows.
+    rows: usize,
 }
 
-struct Separated {
-    splitter: Splitter,
-    header: Header,
-    /// The first row makes it.
-    layout: Option<Arc<Layout>>,
-    /// The header's lines, which a logger writes again when it starts.
-    known: HashSet<String>,
+/// What held lines are to show.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Awaited {
+    /// Which of them are a header.
+    #[default]
+    Header,
+    /// How the rows among them are read.
+    Layout,
+}
+
+/// Whether more lines may be waited for.
+#[derive(Clone, Copy, PartialEq)]
+enum Haste {
+    None,
+    /// Only while none of them is a row.
+    Flush,
+    Now,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { order: None, encoding: encoding_rs::UTF_8, takes_unended: false }
+        Self { order: None, encoding: encoding_rs::UTF_8, takes_unended: false, time: TimeColumn::default() }
     }
 }
 
@@ -128,44 +99,57 @@ impl Parser {
     pub fn new(options: Options) -> Self {
         let table = Table {
             options,
-            lines_seen: 0,
-            held: Vec::new(),
-            held_bytes: 0,
-            rows_in_a_row: 0,
+            lines_told: 0,
+            lines_weighed: 0,
+            held: Held::default(),
+            freed: VecDeque::new(),
             body: None,
             is_binary: false,
             cells: Cells::default(),
         };
-        Self { lines: Lines::new(options.encoding), table, failure: None }
+        Self {
+            lines: Lines::new(options.encoding),
+            joiner: Joiner::default(),
+            table,
+            failure: None,
+            has_hurried: false,
+        }
     }
 
-    /// Takes the file's next bytes. Its first lines are held back until enough have come to tell header from rows.
+    /// Takes the file's next bytes. Lines are held back while more are needed to judge them by.
     pub fn feed(&mut self, bytes: &[u8], sink: Sink) -> Result<(), Unreadable> {
         self.step(sink, |lines, each| lines.feed(bytes, each))
     }
 
     /// Tells the lines that are held back, if one of them is a row. It is for a file that may grow, but not soon.
     pub fn flush(&mut self, sink: Sink) {
-        self.table.decide(false, sink);
+        self.has_hurried |= self.lines_held() > 0;
+        self.part(sink);
+        self.table.hurry(Haste::Flush, sink);
+    }
+
+    /// Says that no quoted cell goes on from the lines so far into the next.
+    pub fn part(&mut self, sink: Sink) {
+        self.joiner.give_up(&mut |text, ending| self.table.take(text, ending, sink));
     }
 
     /// Says that some bytes are missing here, and whether the next begin in the middle of a line. The header still holds.
     pub fn skip(&mut self, resumes_in_a_line: bool, sink: Sink) -> Result<(), Unreadable> {
+        self.part(sink);
         self.step(sink, |lines, each| lines.skip(resumes_in_a_line, each))
     }
 
     /// Says that the file ends here.
     pub fn finish(mut self, sink: Sink) -> Result<(), Unreadable> {
         let ended = self.step(sink, Lines::finish);
-        while !self.table.held.is_empty() {
-            self.table.decide(true, sink);
-        }
+        self.part(sink);
+        self.table.hurry(Haste::Now, sink);
         self.step(sink, |_, _| ended)
     }
 
     /// The number of the line that the next byte belongs to.
     pub fn next_line(&self) -> u64 {
-        self.table.lines_seen + self.table.held.len() as u64 + 1
+        self.table.lines_told + self.lines_held() as u64 + 1
     }
 
     /// Whether some of that line has been fed.
@@ -180,8 +164,13 @@ impl Parser {
     }
 
     /// Whether every line so far has been told, and another parser that had read their headers could [`skip`](Self::skip) to here.
+    /// It never is after a [`flush`](Self::flush) that found lines held, since the next lines might have changed the verdict.
     pub fn may_be_skipped_to(&self) -> bool {
-        self.table.held.is_empty() && !self.is_in_a_line() && self.lines.has_plain_endings()
+        !self.has_hurried && self.lines_held() == 0 && !self.is_in_a_line() && self.lines.has_plain_endings()
+    }
+
+    fn lines_held(&self) -> usize {
+        self.table.held.lines.len() + self.joiner.lines_held()
     }
 
     fn step(
@@ -190,8 +179,9 @@ impl Parser {
         step: impl FnOnce(&mut Lines, crate::lines::Each) -> Result<(), Unreadable>,
     ) -> Result<(), Unreadable> {
         if self.failure.is_none() {
+            let mut take = |text: &str, ending| self.table.take(text, ending, sink);
             self.failure =
-                step(&mut self.lines, &mut |text, ending| self.table.take(text, ending, sink)).err();
+                step(&mut self.lines, &mut |text, ending| self.joiner.take(text, ending, &mut take)).err();
         }
         self.failure = self.table.is_binary.then_some(Unreadable::NotText("not text")).or(self.failure);
         self.failure.map_or(Ok(()), Err)
@@ -200,192 +190,170 @@ impl Parser {
 
 impl Table {
     fn take(&mut self, text: &str, ending: Ending, sink: Sink) {
-        if self.is_binary || self.held.is_empty() && self.tell(text, ending, true, sink) {
-            return;
-        }
-        self.held.push((text.to_owned(), ending));
-        self.held_bytes += text.len();
-        let begins_with_a_value =
-            text.trim_start_matches(['"', ' ']).starts_with(|it: char| it.is_ascii_digit() || it == '{');
-        self.rows_in_a_row = if begins_with_a_value { self.rows_in_a_row + 1 } else { 0 };
-        if self.held.len() >= HEAD_LINES || self.held_bytes >= HEAD_BYTES {
-            self.decide(true, sink);
-        } else if self.rows_in_a_row == if self.body.is_some() { 1 } else { ENOUGH_ROWS } {
-            self.decide(false, sink);
+        if !self.is_binary && !(self.held.lines.is_empty() && self.tell(text, ending, true, sink)) {
+            self.hold(text.to_owned(), ending, sink);
+            self.take_freed(sink);
         }
     }
 
-    /// Works out the header from the lines that are held, and tells them.
-    fn decide(&mut self, must: bool, sink: Sink) {
-        if self.held.is_empty() {
-            return;
+    fn take_freed(&mut self, sink: Sink) {
+        while let Some((text, ending)) = self.freed.pop_front() {
+            if !(self.held.lines.is_empty() && self.tell(&text, ending, true, sink)) {
+                self.hold(text, ending, sink);
+            }
         }
+    }
+
+    fn hold(&mut self, text: String, ending: Ending, sink: Sink) {
+        let held = &mut self.held;
+        let has_enough = match (held.awaited, &mut self.body) {
+            (Awaited::Layout, _) => {
+                held.rows += 1;
+                held.rows.is_multiple_of(ENOUGH_ROWS) && (held.rows / ENOUGH_ROWS).is_power_of_two()
+            }
+            (Awaited::Header, body) => {
+                let is_like_a_row = text
+                    .trim_start_matches(['"', ' '])
+                    .starts_with(|it: char| it.is_ascii_digit() || it == '{')
+                    || body.as_mut().is_some_and(|it| it.is_dated(&text, &mut self.cells));
+                held.rows = if is_like_a_row { held.rows + 1 } else { 0 };
+                held.rows == if body.is_some() { 1 } else { ENOUGH_ROWS }
+            }
+        };
+        held.bytes += text.len();
+        held.lines.push((text, ending));
+        if held.lines.len() >= HELD_LINES || held.bytes >= HELD_BYTES {
+            self.decide(Haste::Now, sink);
+        } else if has_enough {
+            self.decide(Haste::None, sink);
+        }
+    }
+
+    fn hurry(&mut self, haste: Haste, sink: Sink) {
+        while !self.held.lines.is_empty() && self.decide(haste, sink) {
+            self.take_freed(sink);
+        }
+    }
+
+    /// Says whether the lines that are held have shown what was awaited. They are then told, or freed.
+    fn decide(&mut self, haste: Haste, sink: Sink) -> bool {
+        let held = std::mem::take(&mut self.held);
+        let told = match held.awaited {
+            Awaited::Header => self.find_header(&held, haste, sink),
+            Awaited::Layout => self.find_layout(&held, haste).then_some(0),
+        };
+        let Some(told) = told else {
+            self.held = held;
+            return false;
+        };
+        held.lines.into_iter().skip(told).rev().for_each(|it| self.freed.push_front(it));
+        true
+    }
+
+    fn find_layout(&mut self, held: &Held, haste: Haste) -> bool {
+        let body = self.body.as_mut().expect("only a body asks for a layout");
+        let is_evidence = |ending| match ending {
+            Ending::Unended => self.options.takes_unended || matches!(body, Body::Json(_)),
+            _ => ending.is_sound(),
+        };
+        let texts = held.texts(is_evidence);
+        let weighed = body.weigh(&texts, haste == Haste::None, self.options.time);
+        weighed.inspect(|&it| self.lines_weighed = self.lines_told + it as u64).is_some()
+    }
+
+    /// Tells the lines that are a header, and the next one if it must not begin another. Says how many it has told.
+    fn find_header(&mut self, held: &Held, haste: Haste, sink: Sink) -> Option<usize> {
         // An unended line may be a header, or the only row that shows what the lines above it are.
-        let is_sound = |ending: Ending| matches!(ending, Ending::Whole | Ending::Unended);
-        let texts = Vec::from_iter(
-            self.held.iter().map(|(text, ending)| if is_sound(*ending) { &**text } else { "" }),
-        );
+        let texts = held.texts(Ending::is_sound);
         let filled = texts.iter().filter(|it| !it.trim().is_empty() && !is_a_comment(it));
         let controls =
-            self.held.iter().flat_map(|it| it.0.bytes()).filter(|it| *it < 9 || (14..27).contains(it));
-        let mut header_lines = 0;
-        if self.body.is_none() && controls.count() * 32 > self.held_bytes.max(64) {
+            held.lines.iter().flat_map(|it| it.0.bytes()).filter(|it| *it < 9 || (14..27).contains(it));
+        let (mut header_lines, mut doubtful) = (0, Vec::new());
+        if self.body.is_none() && controls.count() * 32 > held.bytes.max(64) {
             self.is_binary = true;
-            self.held.clear();
-            return;
-        } else if must && filled.clone().next().is_none() && self.body.is_none() {
+            self.freed.clear();
+            return Some(texts.len());
+        } else if haste == Haste::Now && filled.clone().next().is_none() && self.body.is_none() {
             // Comments may go on for longer than lines are held, and the header is still to come.
             header_lines = texts.len();
+            doubtful.extend(
+                (0..texts.len())
+                    .filter(|&at| DatedLine::of(texts[at].trim_start_matches('#'), b',').is_some()),
+            );
         } else if filled.clone().filter(|it| it.trim_start().starts_with('{')).count() * 2
             >= filled.count().max(1)
         {
-            self.body = Some(Body::Json { keys: Cells::default(), layouts: Vec::new() });
+            self.body = Some(Body::Json(Json::default()));
         } else {
-            let Some(Head { separator, mut header, lines }) = Head::of(&texts, must) else { return };
-            let mut known = HashSet::from_iter(texts[..lines].iter().map(|&it| it.to_owned()));
-            if let Some(Body::Separated(earlier)) = self.body.take().filter(|_| header.instrument.is_empty())
-            {
-                header.instrument = earlier.header.instrument;
-                known.extend(earlier.known.into_iter().take(HEAD_LINES.saturating_sub(lines)));
-            }
-            let splitter = Splitter::new(separator);
-            self.body = Some(Body::Separated(Box::new(Separated { splitter, header, layout: None, known })));
-            header_lines = lines;
-        }
-        (self.held_bytes, self.rows_in_a_row) = (0, 0);
-        for (at, (text, ending)) in std::mem::take(&mut self.held).into_iter().enumerate() {
-            if at < header_lines && is_sound(ending) {
-                self.lines_seen += 1;
-                let kind = if text.trim().is_empty() { Kind::Blank } else { Kind::Header };
-                sink(Line { number: self.lines_seen, text: &text, kind });
-            } else if at <= header_lines {
-                self.tell(&text, ending, false, sink);
-            } else {
-                self.take(&text, ending, sink);
+            let mut head = Head::of(&texts, haste == Haste::Now)?;
+            if self.body.as_ref().is_none_or(|it| it.gives_way_to(&head)) {
+                (header_lines, doubtful) = (head.lines, std::mem::take(&mut head.doubtful));
+                self.body = Some(Body::under(head, &texts[..header_lines], self.body.take()));
             }
         }
+        for (at, (text, ending)) in held.lines[..header_lines].iter().enumerate() {
+            let kind = match ending.damage() {
+                Some(why) => Kind::NotUnderstood(why),
+                None if text.trim().is_empty() => Kind::Blank,
+                None if !doubtful.contains(&at) => Kind::Header,
+                None if is_a_comment(text) => Kind::NotUnderstood(Why::Commented),
+                None => Kind::NotUnderstood(Why::AboveHeader),
+            };
+            self.lines_told += 1;
+            sink(Line { number: self.lines_told, text, kind });
+        }
+        // If no line has been told, the first would only be held again.
+        let first = held.lines.first().filter(|_| header_lines == 0);
+        let is_told = first.is_some_and(|(text, ending)| self.tell(text, *ending, false, sink));
+        Some(header_lines + usize::from(is_told))
     }
 
-    /// Says false, and tells nothing, if the line begins a header and `may_begin` allows that.
+    /// Says false, and tells nothing, if the line is to be held. With `may_begin`, that may be as the start of a header.
     fn tell(&mut self, text: &str, ending: Ending, may_begin: bool, sink: Sink) -> bool {
-        let (cells, options) = (&mut self.cells, self.options);
-        let read = match (&mut self.body, ending) {
-            (Some(_), Ending::TooLong) => Err(Some(Kind::NotUnderstood(Why::TooLong))),
-            _ if text.trim().is_empty() => Err(Some(Kind::Blank)),
-            (Some(_), _) if is_a_comment(text) => Err(Some(Kind::Header)),
-            (None, _) => Err(None),
-            (_, Ending::Torn) => Err(Some(Kind::NotUnderstood(Why::Torn))),
-            (Some(Body::Json { keys, layouts }), _) => match read_json(text, keys, cells, layouts) {
-                // A closing brace proves that the line is whole.
-                Err(Why::NotJson) if ending == Ending::Unended => Err(Some(Kind::Unended)),
-                read => read.map_err(|why| Some(Kind::NotUnderstood(why))),
-            },
-            (_, Ending::Unended) if !options.takes_unended => Err(Some(Kind::Unended)),
-            (Some(Body::Separated(body)), _) => body.read(text, cells),
+        let (cells, options, number) = (&mut self.cells, &self.options, self.lines_told + 1);
+        let is_cut = ending == Ending::Unended && !options.takes_unended;
+        let read = match (&mut self.body, ending.damage()) {
+            (Some(_), Some(why @ (Why::TooLong | Why::Zeros))) => Err(NoRow::Is(Kind::NotUnderstood(why))),
+            _ if text.trim().is_empty() => Err(NoRow::Is(Kind::Blank)),
+            (None, _) => Err(NoRow::Header),
+            (_, Some(why)) => Err(NoRow::Is(Kind::NotUnderstood(why))),
+            (Some(Body::Separated(_)), _) if is_cut && !is_a_footer(text) => Err(NoRow::Is(Kind::Unended)),
+            (Some(body), _) => body.read(text, cells, number <= self.lines_weighed, options.time),
         };
         let kind = match read {
-            Ok((layout, time)) => match (time, options.order) {
-                (Time::Unordered(it), Some(order)) => {
-                    it.read(order).map_or(Kind::NotUnderstood(Why::NoSuchDate), |it| {
-                        Kind::Row(Row { layout, time: Time::Known(it), cells })
-                    })
+            Ok((layout, time)) => {
+                let row = Row { layout, time, cells, follows_zeros: ending == Ending::AfterZeros };
+                match options.order.map_or(Some(row), |it| row.in_order(it)) {
+                    // Only a date that stands first shows that the zeros have left the line's start alone.
+                    _ if row.follows_zeros && !row.begins_with_its_date(text) => {
+                        Kind::NotUnderstood(Why::Zeros)
+                    }
+                    Some(row) => Kind::Row(row),
+                    None => Kind::NotUnderstood(Why::NoSuchDate),
                 }
-                _ => Kind::Row(Row { layout, time, cells }),
-            },
-            Err(Some(kind)) => kind,
-            Err(None) if may_begin => return false,
-            Err(None) => Kind::NotUnderstood(Why::NoTime),
+            }
+            // A closing brace proves that a line of JSON is whole.
+            Err(NoRow::Is(Kind::NotUnderstood(Why::NotJson))) if ending == Ending::Unended => Kind::Unended,
+            Err(NoRow::Is(kind)) => kind,
+            Err(NoRow::Header) if !may_begin => Kind::NotUnderstood(Why::NoTime),
+            Err(NoRow::Header) => {
+                self.held.awaited = Awaited::Header;
+                return false;
+            }
+            Err(NoRow::News) => {
+                self.held.awaited = Awaited::Layout;
+                return false;
+            }
         };
-        self.lines_seen += 1;
-        sink(Line { number: self.lines_seen, text, kind });
+        self.lines_told = number;
+        sink(Line { number, text, kind });
         true
     }
 }
 
-impl Separated {
-    /// Fails with `None` if the line begins a new header.
-    fn read(&mut self, text: &str, cells: &mut Cells) -> Result<(&Arc<Layout>, Time), Option<Kind<'static>>> {
-        let refuse = |why| Err(Some(Kind::NotUnderstood(why)));
-        if !self.splitter.split(text, cells) {
-            return refuse(Why::OpenQuote);
-        } else if cells.len() > MAX_COLUMNS {
-            return refuse(Why::TooLong);
-        } else if cells.width() == 0 {
-            return Err(Some(Kind::Blank));
-        }
-        let clock = self.layout.as_ref().and_then(|it| it.clock.as_ref());
-        let mut time = clock.and_then(|it| it.read(cells));
-        if time.is_none_or(|it| it == Time::None) {
-            if self.begins_a_header(text, cells) {
-                return Err(None);
-            } else if self.known.contains(text) {
-                return Err(Some(Kind::Header));
-            } else if clock.is_some() && (time.is_none() || !cells.iter().any(is_a_number)) {
-                return refuse(Why::NoTime);
-            }
-        }
-        let headings = &self.header.headings;
-        if cells.width() > headings.len() && !headings.is_empty() {
-            return refuse(Why::TooManyValues);
-        }
-        let is_outgrown = |it: &Arc<Layout>| {
-            cells.width() > it.width || it.clock.is_none() && Clock::find(headings, cells).is_some()
-        };
-        let layout = match self.layout.take().filter(|it| !is_outgrown(it)) {
-            Some(layout) => self.layout.insert(layout),
-            None => {
-                let layout = self.layout.insert(Arc::new(Layout::new(self.header.clone(), cells)));
-                time = layout.clock.as_ref().and_then(|it| it.read(cells));
-                layout
-            }
-        };
-        let time = time.unwrap_or(Time::None);
-        let may_be_short = !self.header.is_strict && cells.len() > 1 && time != Time::None;
-        if cells.len() < layout.width && !may_be_short {
-            return refuse(Why::TooFewValues);
-        } else if time == Time::None
-            && self.header.is_strict
-            && headings.first().is_some_and(|it| it == "TIMESTAMP")
-        {
-            return refuse(Why::NoTime);
-        }
-        Ok((layout, time))
+impl Held {
+    /// One for each line. That of a line which is no evidence is empty.
+    fn texts(&self, is_evidence: impl Fn(Ending) -> bool) -> Vec<&str> {
+        self.lines.iter().map(|(text, ending)| if is_evidence(*ending) { &**text } else { "" }).collect()
     }
-
-    fn begins_a_header(&self, text: &str, cells: &Cells) -> bool {
-        let headings = &self.header.headings;
-        let are_names = || {
-            let known = cells.iter().filter(|cell| !cell.is_empty() && headings.iter().any(|it| it == cell));
-            let is_like_a_header = || {
-                headings.first().is_some_and(|it| !it.is_empty() && it == cells.get(0))
-                    || cells.iter().take(3).any(names_only_a_time)
-                    || known.take(2).count() == 2
-            };
-            cells.filled() > 1 && !cells.iter().any(is_a_value) && is_like_a_header()
-        };
-        // TOA5's line of units has `TS`, which is no new name for the time.
-        cells.get(0) == "TOA5" || are_names() && !(self.header.is_strict && self.known.contains(text))
-    }
-}
-
-fn read_json<'a>(
-    text: &str,
-    keys: &mut Cells,
-    cells: &mut Cells,
-    layouts: &'a mut Vec<Arc<Layout>>,
-) -> Result<(&'a Arc<Layout>, Time), Why> {
-    if !json::split(text, keys, cells) {
-        return Err(Why::NotJson);
-    }
-    let fits = |it: &Arc<Layout>| {
-        keys.iter().eq(&it.header.headings)
-            && (it.clock.is_some() || Clock::find(&it.header.headings, cells).is_none())
-    };
-    let at = layouts.iter().position(fits).unwrap_or_else(|| {
-        layouts.truncate(JSON_LAYOUTS - 1);
-        layouts.insert(0, Arc::new(Layout::new(Header::of(keys.iter().map(str::to_owned).collect()), cells)));
-        0
-    });
-    let time = layouts[at].clock.as_ref().map_or(Some(Time::None), |it| it.read(cells));
-    Ok((&layouts[at], time.ok_or(Why::NoTime)?))
 }

@@ -1,7 +1,9 @@
 //! The times that some lines of a file can have, whatever its header says.
 
-use crate::parser::{Kind, Line, Options, Parser};
-use crate::time::{Stamp, Time};
+use crate::line::{Kind, Line};
+use crate::parser::{Options, Parser};
+use crate::row::Row;
+use crate::time::{Count, Stamp, Time};
 
 const DAY_MICROS: i64 = 86_400_000_000;
 const NO_TEXT: [&str; 11] =
@@ -61,9 +63,10 @@ impl Found {
         self.span = self.span.and_then(|span| match line.kind {
             Kind::Blank => Some(span),
             Kind::Header if is_a_start && span.0 > span.1 => Some(span),
-            Kind::Row(row) if row.is_dated() => {
-                let of_cells =
-                    row.cells.iter().map(|it| Time::of_number(it, None).unwrap_or_else(|| Time::of(it)));
+            Kind::Row(row) if row.is_dated() && row.remark().is_none() && !may_have_parts(row) => {
+                let of_cells = row.cells.iter().flat_map(|cell| {
+                    Count::readings(cell).filter_map(|it| it.read(cell, None)).chain([Time::of(cell)])
+                });
                 of_cells.chain([row.time]).try_fold(span, |span, time| match time {
                     Time::None => Some(span),
                     Time::Known(stamp) => Some(widen(span, stamp)),
@@ -73,6 +76,18 @@ impl Found {
             _ => None,
         });
     }
+}
+
+/// Whether a header that is out of sight could make a row's time of a year, a month and a day in columns of their own.
+fn may_have_parts(row: Row) -> bool {
+    let count = |range: std::ops::RangeInclusive<i16>| {
+        row.cells.iter().filter(|it| it.parse().is_ok_and(|it| range.contains(&it))).count()
+    };
+    !row.layout.has_header()
+        && Time::of(row.cells.get(0)) == Time::None
+        && count(1700..=2499) > 0
+        && count(1..=12) > 0
+        && count(1..=31) > 1
 }
 
 /// A day may have its time in another column.
@@ -102,6 +117,8 @@ mod tests {
             "03/04/2027 10:00,1\n",
             "2000-01-01 00:00,1\n",
             "17,1\n",
+            "1200450017,2026,11,3,1.5\n",
+            "1997070100,1.5\n",
         ] {
             assert_eq!(days_of(9, doubtful), None, "{doubtful}");
         }

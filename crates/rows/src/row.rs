@@ -2,13 +2,15 @@
 
 use std::sync::Arc;
 
-use jiff::tz::Offset;
+use jiff::tz::{Offset, TimeZone};
 use twox_hash::XxHash3_128;
 
 use crate::cells::Cells;
 use crate::layout::{Column, Layout};
+use crate::remark::Remark;
 use crate::time::{DateOrder, Time};
 use crate::value::Value;
+use crate::zone;
 
 /// A hash of what makes a row the row that it is. It is fast, and would not withstand someone who chose the rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -22,6 +24,7 @@ pub struct Row<'a> {
     /// When the logger says it was.
     pub time: Time,
     pub(crate) cells: &'a Cells,
+    pub(crate) follows_zeros: bool,
 }
 
 impl<'a> Row<'a> {
@@ -34,6 +37,42 @@ impl<'a> Row<'a> {
     pub fn in_order(self, order: DateOrder) -> Option<Self> {
         let Time::Unordered(time) = self.time else { return Some(self) };
         Some(Self { time: Time::Known(time.read(order)?), ..self })
+    }
+
+    /// What had to be assumed to read it, or is odd about it.
+    #[inline]
+    pub fn remark(&self) -> Option<&'a Remark> {
+        let timing = &self.layout.timing;
+        let hours = timing.hours.as_ref().filter(|_| self.time.has_no_time_of_day());
+        (self.follows_zeros.then_some(&Remark::AfterZeros))
+            .or(hours.map(|it| &it.remark))
+            .or(timing.assumed.as_ref())
+            .or(self.layout.header.has_new_names.then_some(&Remark::NewNames))
+    }
+
+    /// Its clock's offset, by `zone` if its file gives none, and whether that clock shows its time twice.
+    ///
+    /// The second time round is known by the row before it, which is not earlier. `previous` has the instants that that
+    /// row can be of, in microseconds since 1970.
+    pub fn offset(&self, zone: Option<&TimeZone>, previous: &[i64]) -> (Option<Offset>, bool) {
+        let Time::Known(stamp) = self.time else { return (None, false) };
+        let own_rules = stamp.seasons.and_then(|it| it.rules(stamp.civil));
+        let Some(rules) = own_rules.or(zone.filter(|_| stamp.offset.is_none())) else {
+            return (stamp.offset, false);
+        };
+        let (first, again) = zone::offsets(rules, stamp.civil);
+        let Some(again) = again.filter(|_| !stamp.is_a_day) else { return (Some(first), false) };
+        let at = |offset: Offset| stamp.civil_micros() - i64::from(offset.seconds()) * 1_000_000;
+        let since = at(first) + i64::from(self.layout.timing.has_shared_times);
+        (Some(if previous.iter().any(|it| (since..=at(again)).contains(it)) { again } else { first }), true)
+    }
+
+    /// Whether nothing can be missing from the start of its line.
+    pub(crate) fn begins_with_its_date(&self, text: &str) -> bool {
+        let has_a_whole_first_number =
+            || text.trim_start_matches('"').bytes().take(2).all(|it| it.is_ascii_digit());
+        let is_first = self.layout.timing.clock.as_ref().is_some_and(|it| it.first_column() == 0);
+        text.starts_with('{') || is_first && self.is_dated() && has_a_whole_first_number()
     }
 
     /// Whether its line ended before the header's last column.
@@ -49,7 +88,27 @@ impl<'a> Row<'a> {
 
     /// The value in one of the layout's columns.
     pub fn value(&self, column: &Column) -> Value<'a> {
-        Value::of(self.text(column), self.layout.header.decimal)
+        self.as_written(column, self.plain_value(column))
+    }
+
+    /// What a cell is wherever it stands, which is what rows are compared by.
+    #[inline]
+    fn plain_value(&self, column: &Column) -> Value<'a> {
+        Value::of(self.text(column), self.layout.decimal)
+    }
+
+    /// Keeps as text what only looks like a number: a string of JSON, or a code that would lose its spelling.
+    #[inline]
+    fn as_written(&self, column: &Column, plain: Value<'a>) -> Value<'a> {
+        let is_text = || {
+            let text = self.text(column);
+            self.cells.is_a_string(column.cell)
+                || column.has_codes && (text.len() > 1 && text.starts_with('0') || text.contains('e'))
+        };
+        match plain {
+            Value::Number(number) if is_text() && number.is_finite() => Value::Text(self.text(column)),
+            _ => plain,
+        }
     }
 
     /// That cell as the logger wrote it, without quotes and padding.
@@ -65,14 +124,18 @@ impl<'a> Row<'a> {
     /// The same, and `visit` gets each of its [values](Self::values), so that none is read twice.
     #[inline]
     pub fn id_while(&self, mut visit: impl FnMut(Value<'a>)) -> RowId {
-        let values = self.layout.columns.iter().zip(self.values().inspect(|it| visit(*it)));
-        let values = values.map(|(column, value)| hash(column.seed, value));
+        let values = self.layout.columns.iter().map(|column| {
+            let plain = self.plain_value(column);
+            visit(self.as_written(column, plain));
+            hash(column.seed, plain)
+        });
         RowId(values.fold(self.hash_of_time(self.layout.seed, true), u128::wrapping_add))
     }
 
     /// What is left of its identity if its file loses the header: its clock's reading, and its values in order.
     pub fn bare_id(&self) -> RowId {
-        let values = self.layout.columns.iter().map(|column| hash(column.cell as u64, self.value(column)));
+        let values =
+            self.layout.columns.iter().map(|column| hash(column.cell as u64, self.plain_value(column)));
         RowId(values.fold(self.hash_of_time(0, false), u128::wrapping_add))
     }
 

@@ -1,6 +1,7 @@
 //! Whether two texts share rows.
 
-use crate::parser::{Kind, Line, Options, Parser};
+use crate::line::{Kind, Line};
+use crate::parser::{Options, Parser};
 use crate::row::seed;
 
 /// What two texts have in common, from least to most.

@@ -4,6 +4,8 @@ use jiff::Timestamp;
 use jiff::civil::{Date, DateTime};
 use jiff::tz::Offset;
 
+use crate::zone::{self, Seasons, Zone};
+
 const DAY_NANOS: i64 = 86_400 * SECOND_NANOS;
 const SECOND_NANOS: i64 = 1_000_000_000;
 const MONTHS: [&str; 12] = [
@@ -61,6 +63,8 @@ pub struct Stamp {
     pub offset: Option<Offset>,
     /// Whether it is a date with no time of day.
     pub is_a_day: bool,
+    /// The rule that gave its offset, if the file's zone has summer time.
+    pub(crate) seasons: Option<Seasons>,
 }
 
 /// A date of three numbers that does not begin with a whole year.
@@ -68,6 +72,7 @@ pub struct Stamp {
 pub struct Unordered {
     pub(crate) numbers: [i16; 3],
     pub(crate) of_day: Option<OfDay>,
+    seasons: Option<Seasons>,
 }
 
 /// The order of a date's numbers.
@@ -85,6 +90,15 @@ pub enum DateOrder {
 pub struct OfDay {
     pub nanos: i64,
     pub offset: Option<Offset>,
+}
+
+/// What the bare numbers of a column of times stand for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Count {
+    /// Such as 20270104 or 202701041000.
+    Packed,
+    /// A count since 1970, which has so many digits today. Its clock has begun again if it has fewer.
+    Since1970(usize),
 }
 
 impl DateOrder {
@@ -107,7 +121,20 @@ impl Stamp {
                 date.to_datetime(jiff::civil::Time::new(hour as i8, minute as i8, second as i8, nanos).ok()?)
             }
         };
-        Some(Self { civil, offset: of_day.and_then(|it| it.offset), is_a_day: of_day.is_none() })
+        Some(Self {
+            civil,
+            offset: of_day.and_then(|it| it.offset),
+            is_a_day: of_day.is_none(),
+            seasons: None,
+        })
+    }
+
+    fn in_seasons(self, seasons: Option<Seasons>) -> Self {
+        match seasons.and_then(|it| it.rules(self.civil)).filter(|_| self.offset.is_none() && !self.is_a_day)
+        {
+            Some(rules) => Self { offset: Some(zone::offsets(rules, self.civil).0), seasons, ..self },
+            None => self,
+        }
     }
 }
 
@@ -120,7 +147,7 @@ impl Unordered {
             DateOrder::MonthFirst => (third, first, second),
             DateOrder::YearFirst => (first, second, third),
         };
-        Stamp::new(date(whole_year(year), month, day)?, self.of_day)
+        Some(Stamp::new(date(whole_year(year), month, day)?, self.of_day)?.in_seasons(self.seasons))
     }
 }
 
@@ -153,31 +180,98 @@ impl Time {
         Scanner(cell.as_bytes()).time(of_day)
     }
 
-    /// Reads such a number as 20270104 or 202701041000, or a count since 1970.
-    pub(crate) fn of_number(cell: &str, of_day: Option<OfDay>) -> Option<Self> {
-        let mut scanner = Scanner(cell.as_bytes());
-        let digits = scanner.digits();
-        if matches!(digits.len(), 10 | 13 | 16 | 19) && digits[0] == b'1' {
-            let per_unit = 10i128.pow(19 - digits.len() as u32);
-            let fraction = i128::from(scanner.fraction_nanos()) * per_unit / i128::from(SECOND_NANOS);
-            let at = Timestamp::from_nanosecond(i128::from(sum(digits)) * per_unit + fraction).ok()?;
-            let stamp =
-                Stamp { civil: Offset::UTC.to_datetime(at), offset: Some(Offset::UTC), is_a_day: false };
-            return scanner.0.is_empty().then_some(Self::Known(stamp));
-        }
-        let (day, rest) = digits.split_at_checked(8).filter(|_| scanner.0.is_empty())?;
-        let of_day = if rest.is_empty() { of_day } else { Some(Scanner(rest).packed_time_of_day()?) };
-        Stamp::new(packed_date(day)?, of_day).map(Self::Known)
+    /// What it can be, in each order of its date's numbers.
+    pub(crate) fn stamps(self) -> impl Iterator<Item = Stamp> {
+        DateOrder::ALL.into_iter().filter_map(move |order| match self {
+            Self::None => None,
+            Self::Known(stamp) => (order == DateOrder::ALL[0]).then_some(stamp),
+            Self::Unordered(it) => it.read(order),
+        })
     }
 
     /// Gives it a zone, unless it has one or is a whole day.
-    pub(crate) fn in_zone(mut self, zone: Option<Offset>) -> Self {
-        if let Self::Known(Stamp { offset, is_a_day: false, .. })
-        | Self::Unordered(Unordered { of_day: Some(OfDay { offset, .. }), .. }) = &mut self
-        {
-            *offset = offset.or(zone);
+    pub(crate) fn in_zone(mut self, zone: Zone) -> Self {
+        match (&mut self, zone) {
+            (
+                Self::Known(Stamp { offset, is_a_day: false, .. })
+                | Self::Unordered(Unordered { of_day: Some(OfDay { offset, .. }), .. }),
+                Zone::Fixed(fixed),
+            ) => *offset = offset.or(Some(fixed)),
+            (Self::Known(stamp), Zone::Changing(seasons)) => *stamp = stamp.in_seasons(Some(seasons)),
+            (Self::Unordered(it), Zone::Changing(seasons)) => it.seasons = Some(seasons),
+            _ => {}
         }
         self
+    }
+
+    /// Makes a whole day its first instant.
+    pub(crate) fn or_midnight(mut self) -> Self {
+        match &mut self {
+            Self::Known(stamp) => stamp.is_a_day = false,
+            Self::Unordered(it) => it.of_day = it.of_day.or(OfDay::new(0, 0, 0, 0)),
+            Self::None => {}
+        }
+        self
+    }
+
+    /// Takes its hour for one of twelve. `None` if that is of the afternoon, and is said not to be.
+    pub(crate) fn in_half(mut self, is_after_noon: bool) -> Option<Self> {
+        const HOUR_NANOS: i64 = 3600 * SECOND_NANOS;
+        let moved =
+            |hour: i64| (hour <= 12 || is_after_noon).then(|| hour % 12 + 12 * i64::from(is_after_noon));
+        match &mut self {
+            Self::Known(Stamp { civil, is_a_day: false, .. }) => {
+                *civil = civil.with().hour(moved(civil.hour().into())? as i8).build().ok()?;
+            }
+            Self::Unordered(Unordered { of_day: Some(OfDay { nanos, .. }), .. }) => {
+                *nanos = moved(*nanos / HOUR_NANOS)? * HOUR_NANOS + *nanos % HOUR_NANOS;
+            }
+            _ => {}
+        }
+        Some(self)
+    }
+}
+
+impl Count {
+    /// Those that one cell could be, if its clock is set or has begun again in 2000.
+    pub fn readings(cell: &str) -> impl Iterator<Item = Self> {
+        let digits = Scanner(cell.as_bytes()).digits();
+        let today = match digits {
+            [b'1', ..] => digits.len(),
+            [b'9', b'4'..=b'9', ..] => digits.len() + 1,
+            _ => 0,
+        };
+        let since_1970 = matches!(today, 10 | 13 | 16 | 19).then_some(Self::Since1970(today));
+        since_1970
+            .into_iter()
+            .chain([Self::Packed])
+            .filter(move |it| digits.len() >= 8 && it.read(cell, None).is_some())
+    }
+
+    pub fn read(self, cell: &str, of_day: Option<OfDay>) -> Option<Time> {
+        let mut scanner = Scanner(cell.as_bytes());
+        let digits = scanner.digits();
+        let Self::Since1970(usual) = self else {
+            let (day, rest) = digits.split_at_checked(8).filter(|_| scanner.0.is_empty())?;
+            let of_day = match rest.len() {
+                0 => of_day,
+                2 => Some(OfDay::new(sum(rest), 0, 0, 0)?),
+                _ => Some(Scanner(rest).packed_time_of_day()?),
+            };
+            return Stamp::new(packed_date(day)?, of_day).map(Time::Known);
+        };
+        // A logger may go over to a finer unit.
+        let is_finer = matches!(digits.len(), 13 | 16 | 19) && digits[0] == b'1';
+        let today = if is_finer { digits.len().max(usual) } else { usual };
+        if digits.is_empty() || digits.len() > today || digits.len() == today && digits[0] > b'2' {
+            return None;
+        }
+        let per_unit = 10i128.pow(19 - today as u32);
+        let fraction = i128::from(scanner.fraction_nanos()) * per_unit / i128::from(SECOND_NANOS);
+        let at = Timestamp::from_nanosecond(i128::from(sum(digits)) * per_unit + fraction).ok()?;
+        let civil = Offset::UTC.to_datetime(at);
+        let stamp = Stamp { civil, offset: Some(Offset::UTC), is_a_day: false, seasons: None };
+        scanner.0.is_empty().then_some(Time::Known(stamp))
     }
 }
 
@@ -187,11 +281,7 @@ impl OfDay {
         scanner.time_of_day().filter(|_| scanner.0.is_empty())
     }
 
-    /// Reads such a number as 930, 0930 or 093000.
-    pub fn of_number(cell: &str) -> Option<Self> {
-        let digits = Some(cell.as_bytes()).filter(|it| (3..=6).contains(&it.len()))?;
-        let number = digits.iter().all(u8::is_ascii_digit).then(|| sum(digits))?;
-        let number = if digits.len() <= 4 { number * 100 } else { number };
+    pub fn of_hhmmss(number: i64) -> Option<Self> {
         Self::new(number / 10_000, number / 100 % 100, number % 100, 0)
     }
 
@@ -201,26 +291,21 @@ impl OfDay {
     }
 }
 
-/// The zone that a heading names, as in `Date Time, GMT-04:00` or `Time [UTC]`.
-pub fn zone_in(heading: &str) -> Option<Offset> {
-    let bytes = heading.as_bytes();
-    let starts = (0..bytes.len()).filter(|&at| at == 0 || !bytes[at - 1].is_ascii_alphanumeric());
-    starts.filter(|&at| bytes[at].is_ascii_alphabetic() && !bytes[at].eq_ignore_ascii_case(&b'Z')).find_map(
-        |at| {
-            let mut scanner = Scanner(&bytes[at..]);
-            scanner.zone().filter(|_| !scanner.0.iter().any(u8::is_ascii_digit))
-        },
-    )
+/// The zone that a text begins with, and what follows it.
+pub fn zone_at_start(text: &str) -> Option<(Offset, &[u8])> {
+    let mut scanner = Scanner(text.as_bytes());
+    scanner.zone().map(|it| (it, scanner.0))
 }
 
-/// The zone of a USGS row, whose names are those of the United States.
-pub fn usgs_zone(cell: &str) -> Option<Offset> {
-    match cell {
-        "AST" => Some(Offset::constant(-4)),
-        "CDT" => Some(Offset::constant(-5)),
-        "CST" => Some(Offset::constant(-6)),
-        _ => Scanner(cell.as_bytes()).zone(),
-    }
+/// The zone that is all of a text, such as `UTC` or `-05:00`.
+pub fn zone_of(text: &str) -> Option<Offset> {
+    zone_at_start(text).filter(|it| it.1.is_empty()).map(|it| it.0)
+}
+
+/// Reads a cell that has only AM or PM.
+pub fn is_after_noon(cell: &str) -> Option<bool> {
+    let mut scanner = Scanner(cell.as_bytes());
+    scanner.half_of_the_day().filter(|_| scanner.0.is_empty())
 }
 
 pub fn date(year: i16, month: i16, day: i16) -> Option<Date> {
@@ -242,7 +327,7 @@ fn packed_date(digits: &[u8]) -> Option<Date> {
     date(part(0..4), part(4..6), part(6..8))
 }
 
-/// Of at most 19 digits, the first of which is then 1.
+/// Of at most 19 digits, the first of which is then 1 or 2.
 fn sum(digits: &[u8]) -> i64 {
     digits.iter().fold(0, |sum, digit| sum * 10 + i64::from(digit - b'0'))
 }
@@ -278,7 +363,7 @@ impl<'a> Scanner<'a> {
         }
         match day {
             Ok(day) => Stamp::new(day, of_day).map(Time::Known),
-            Err(numbers) => Some(Unordered { numbers, of_day })
+            Err(numbers) => Some(Unordered { numbers, of_day, seasons: None })
                 .filter(|it| DateOrder::ALL.into_iter().any(|order| it.read(order).is_some()))
                 .map(Time::Unordered),
         }
@@ -319,10 +404,18 @@ impl<'a> Scanner<'a> {
     }
 
     fn time_of_day(&mut self) -> Option<OfDay> {
-        let mut hour = self.number(1, 2).filter(|_| self.eat(":"))?;
-        let minute = self.number(2, 2)?;
-        let (second, nanos) =
-            if self.eat(":") { (self.number(2, 2)?, self.fraction_nanos()) } else { (0, 0) };
+        let mut hour = self.number(1, 2)?;
+        let (minute, second, nanos) = if self.eat(":") {
+            // Many small loggers write 9:5:0, but 9:5 may be a ratio.
+            let minute =
+                Some(self.digits()).filter(|it| it.len() == 2 || it.len() == 1 && self.0.starts_with(b":"));
+            let minute = sum(minute?) as i16;
+            if self.eat(":") { (minute, self.number(1, 2)?, self.fraction_nanos()) } else { (minute, 0, 0) }
+        } else {
+            // As in 13h00min00s.
+            let minute = self.eat("h").then(|| self.number(2, 2))?.filter(|_| self.eat("min"))?;
+            (minute, self.number(2, 2).filter(|_| self.eat("s"))?, 0)
+        };
         if self.0.is_empty() {
             return OfDay::new(hour.into(), minute.into(), second.into(), nanos);
         } else if let Some(is_late) = self.attempt(Self::half_of_the_day) {
@@ -339,16 +432,22 @@ impl<'a> Scanner<'a> {
             let mut next = || self.run(|it| b"-.".contains(&it)).first().and_then(|_| self.number(2, 2));
             OfDay::new(sum(digits), next()?.into(), next()?.into(), 0)?
         } else {
-            OfDay::of_number(str::from_utf8(digits).ok().filter(|it| it.len() % 2 == 0)?)?
+            let digits = Some(digits).filter(|it| matches!(it.len(), 4 | 6))?;
+            OfDay::of_hhmmss(sum(digits) * if digits.len() == 4 { 100 } else { 1 })?
         };
         Some(OfDay { offset: self.attempt(Self::zone), ..of_day })
     }
 
     fn half_of_the_day(&mut self) -> Option<bool> {
         self.run(|it| it == b' ' || !it.is_ascii());
-        let word = self.run(|it| it.is_ascii_alphabetic() || it == b'.');
-        let is = |spellings: [&str; 2]| spellings.iter().any(|it| word.eq_ignore_ascii_case(it.as_bytes()));
-        if is(["pm", "p.m."]) { Some(true) } else { is(["am", "a.m."]).then_some(false) }
+        let is_late = self.eat("P") || self.eat("p");
+        (is_late || self.eat("A") || self.eat("a")).then_some(())?;
+        if self.eat(".") {
+            self.run(|it| it == b' ' || !it.is_ascii());
+        }
+        (self.eat("M") || self.eat("m")).then_some(())?;
+        self.eat(".");
+        self.0.first().is_none_or(|it| !it.is_ascii_alphabetic()).then_some(is_late)
     }
 
     fn zone(&mut self) -> Option<Offset> {

@@ -35,7 +35,13 @@ impl<'a> Value<'a> {
             match byte {
                 b'0'..=b'9' => sum = sum.wrapping_mul(10).wrapping_add(u64::from(byte - b'0')),
                 b'.' | b',' if mark.is_none() => mark = Some(at),
-                b'e' | b'E' if at > 0 => return slowly(digits).map_or(Self::Text(cell), signed),
+                b'e' | b'E' if at > 0 => {
+                    // Programs write a power with a mark or a sign, or as 1e21. Such a cell as 24E124 is a code.
+                    let is_a_power = mark.is_some()
+                        || matches!(digits[at + 1..], [b'+' | b'-', ..])
+                        || matches!(digits, [b'1'..=b'9', b'e', b'1'..=b'9', ..]) && digits.len() <= 4;
+                    return slowly(digits).filter(|_| is_a_power).map_or(Self::Text(cell), signed);
+                }
                 _ if at == 0 => return word(cell, digits, signed),
                 _ => return grouped(cell, digits.len()).map_or(Self::Text(cell), signed),
             }
@@ -74,6 +80,14 @@ pub fn is_a_number(cell: &str) -> bool {
     let decimal = if cell.contains(',') { Decimal::Comma } else { Decimal::Point };
     matches!(Value::of(cell, decimal), Value::Number(_))
         || !cell.is_empty() && cell.bytes().all(|it| it.is_ascii_digit())
+}
+
+/// Whether a cell mixes digits and the letters of hexadecimal, as `00A0` does.
+pub fn is_a_code(cell: &str) -> bool {
+    cell.bytes().any(|it| it.is_ascii_alphabetic())
+        && cell.bytes().all(|it| it.is_ascii_hexdigit())
+        && cell.bytes().any(|it| it.is_ascii_digit())
+        && !is_a_number(cell)
 }
 
 fn may_part_thousands(digits: &[u8], mark: usize) -> bool {

@@ -1,55 +1,12 @@
 //! What loggers write, and what is made of it.
 
+mod common;
+
 use std::io::Write;
 
-use blindmesh_rows::{DateOrder, Gatherer, Kind, Line, Options, Parser, RowSet, Shared, Time, Value, shared};
+use blindmesh_rows::{DateOrder, Gatherer, Kind, Options, Parser, RowSet, Shared, shared};
+use common::{read, read_with, rows};
 use proptest::prelude::*;
-
-/// One string for each line that is not blank.
-fn read_with(options: Options, bytes: &[u8], piece_bytes: usize) -> Vec<String> {
-    let (mut told, mut last) = (Vec::new(), 0);
-    let mut sink = |line: Line| {
-        assert_eq!(line.number, last + 1);
-        last = line.number;
-        told.extend(match line.kind {
-            Kind::Row(row) => {
-                let values = row.layout.columns.iter().zip(row.values()).map(|(column, value)| match value {
-                    Value::Empty => String::new(),
-                    Value::Number(number) => format!(" {}={number}", column.name),
-                    Value::Text(text) => format!(" {}='{text}'", column.name),
-                });
-                Some(format!("{}{}", shown(row.time), String::from_iter(values)))
-            }
-            Kind::Header => Some("header".to_owned()),
-            Kind::Blank => None,
-            Kind::Unended => Some("unended".to_owned()),
-            Kind::NotUnderstood(why) => Some(format!("{why:?}")),
-        });
-    };
-    let mut parser = Parser::new(options);
-    bytes.chunks(piece_bytes).for_each(|piece| _ = parser.feed(piece, &mut sink));
-    let ended = parser.finish(&mut sink);
-    told.extend(ended.err().map(|it| it.to_string()));
-    told
-}
-
-fn shown(time: Time) -> String {
-    match time {
-        Time::None => "undated".to_owned(),
-        Time::Known(it) => format!("{}{}", it.civil, it.offset.map_or(String::new(), |it| it.to_string())),
-        Time::Unordered(_) => "unordered".to_owned(),
-    }
-}
-
-fn read(text: impl AsRef<[u8]>) -> Vec<String> {
-    let whole = read_with(Options::default(), text.as_ref(), usize::MAX);
-    assert_eq!(read_with(Options::default(), text.as_ref(), 1), whole);
-    whole
-}
-
-fn rows(text: impl AsRef<[u8]>) -> Vec<String> {
-    read(text).into_iter().filter(|it| it != "header").collect()
-}
 
 fn gzip(text: &str) -> Vec<u8> {
     let mut packer = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
@@ -85,7 +42,9 @@ fn every_spelling_of_one_table_gives_the_same_rows() {
         format!("# {plain}"),
         format!("Upper weir, left bank\nSite,Creek\nElevation,312\nLaunched,2026-12-01 09:00\n\n{plain}"),
         plain.replace("note\n", "note\n,m,\n"),
-        format!("{start}\0\0\0{end}"),
+        format!("{plain}\0\0\0"),
+        plain.replace('\n', "\n\0"),
+        plain.chars().flat_map(|it| [it, '\0']).collect(),
         "year,month,day,hour,minute,level,note\n2027,1,4,13,0,1.5,dry\n2027,1,4,13,15,-2,\n".to_owned(),
         "{\"time\":\"2027-01-04T13:00:00\",\"level\":1.5,\"note\":\"dry\"}\n{\"level\":-2,\"time\":\"2027-01-04T13:15\"}"
             .to_owned(),
@@ -253,7 +212,14 @@ proptest! {
         let (mut parser, mut lines) = (Parser::new(Options::default()), Vec::new());
         parser.feed(text.as_bytes(), &mut |line| lines.push(line.text.to_owned())).unwrap();
         parser.finish(&mut |line| lines.push(line.text.to_owned())).unwrap();
-        prop_assert_eq!(lines, Vec::from_iter(text.lines()));
+        // A cell that spans lines is told whole at its last, after an empty line for each of the others.
+        let mut parted = Vec::new();
+        for line in &lines {
+            let earlier = parted.split_off(parted.len() - line.matches('\n').count());
+            prop_assert!(earlier.iter().all(|it: &&str| it.is_empty()));
+            parted.extend(line.split('\n'));
+        }
+        prop_assert_eq!(parted, Vec::from_iter(text.lines()));
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use std::str::FromStr;
 
 use anyhow::{Context, Error, Result, bail};
-use blindmesh_rows::{DateOrder, Encoding, Options, Stamp, Time};
+use blindmesh_rows::{DateOrder, Encoding, Heading, Options, Row, Stamp, Time, TimeColumn};
 use jiff::Timestamp;
 use jiff::civil::DateTime;
 use jiff::tz::{Offset, TimeZone};
@@ -31,6 +31,8 @@ pub struct Query {
     pub encoding: Option<&'static Encoding>,
     /// Whether a last line with no ending is whole.
     pub takes_unended: bool,
+    /// The column that gives the time, where several could.
+    pub time: Option<Heading>,
 }
 
 /// One end of a period.
@@ -96,7 +98,8 @@ impl Span {
 impl Query {
     pub(crate) fn options(&self) -> Options {
         let encoding = self.encoding.unwrap_or(Options::default().encoding);
-        Options { order: self.order, encoding, takes_unended: self.takes_unended }
+        let time = self.time.map_or(TimeColumn::Sure, TimeColumn::Named);
+        Options { order: self.order, encoding, takes_unended: self.takes_unended, time }
     }
 
     /// All that decides what a file's lines are read as.
@@ -141,21 +144,20 @@ impl Query {
         !self.period(None).is_empty()
     }
 
-    pub(crate) fn moment(&self, stamp: Stamp) -> Moment {
+    /// A row's time, and whether its clock shows that twice. `previous` is the time of its file's last dated row.
+    pub(crate) fn moment_of(&self, row: Row, previous: Span) -> Option<(Moment, bool)> {
+        let Time::Known(stamp) = row.time else { return None };
+        let (offset, comes_twice) =
+            row.offset(self.zone.as_ref().map(|it| &it.rules), &[previous.0, previous.1]);
+        Some((self.moment(stamp, offset), comes_twice))
+    }
+
+    fn moment(&self, stamp: Stamp, written: Option<Offset>) -> Moment {
         let zone = self.zone.as_ref().map(|it| &it.rules);
-        let written = stamp.offset.or_else(|| Some(offset_of_clock(zone?, stamp.civil)));
         let at = stamp.civil_micros() - written.map_or(0, |it| i64::from(it.seconds()) * SECOND);
         let shown = zone.zip(Timestamp::from_microsecond(at).ok()).map(|(zone, at)| zone.to_offset(at));
         Moment { at, offset_s: shown.or(written).map(Offset::seconds), is_a_day: stamp.is_a_day }
     }
-}
-
-/// In the hour that comes twice, a clock is taken to be still on summer time.
-fn offset_of_clock(zone: &TimeZone, civil: DateTime) -> Offset {
-    use jiff::tz::AmbiguousOffset::{Fold, Gap, Unambiguous};
-    let (Unambiguous { offset } | Gap { before: offset, .. } | Fold { before: offset, .. }) =
-        zone.to_ambiguous_timestamp(civil).offset();
-    offset
 }
 
 impl Bound {
@@ -170,7 +172,7 @@ impl FromStr for Bound {
 
     fn from_str(text: &str) -> Result<Self> {
         if let Time::Known(stamp) = Time::of(text) {
-            let Moment { at, offset_s, is_a_day } = Query::default().moment(stamp);
+            let Moment { at, offset_s, is_a_day } = Query::default().moment(stamp, stamp.offset);
             return Ok(Self { micros: at, is_instant: offset_s.is_some(), is_a_day });
         }
         let then = match blindmesh_wait::parse_duration(text) {

@@ -3,12 +3,12 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use blindmesh_rows::{DateOrder, Kind, Layout, Line, Parser, Row, Time, Value, Why};
+use blindmesh_rows::{DateOrder, Kind, Layout, Line, Parser, Remark, Row, Time, Value, Why};
 
 use crate::index::{Index, Orders, STRETCH_BYTES, Stretch};
 use crate::input::LoggerFile;
 use crate::plan::{Plan, Role, Window};
-use crate::query::{Query, Span, ZONE_SLACK};
+use crate::query::{DAY, Query, Span, ZONE_SLACK};
 use crate::record::{DATED, Head, OLD, RETRACTED};
 use crate::repeats::line_key;
 use crate::session::Keeps;
@@ -126,6 +126,9 @@ impl<'a> Scan<'a> {
             }
             if self.at <= step.start {
                 self.skip_to(step.start, records);
+                if self.lines.roles.back().is_some_and(|it| it.1 != role && it.1.max(role) > Role::New) {
+                    self.parser.part(&mut |line| self.lines.take(line, records));
+                }
                 // A follower has had such a row, and its ending adds nothing.
                 let only_ends =
                     role == Role::New && self.parser.is_in_a_whole_line() && b"\r\n".contains(&bytes[0]);
@@ -319,7 +322,7 @@ impl Lines<'_> {
             {
                 let Some(row) = row.in_order(order) else { continue };
                 possible |= 1 << at;
-                times.widen(self.record(row, (at + 1, Some(order)), line, role, records));
+                times.widen(self.record(row, (at + 1, Some(order)), (line, text), role, records));
             }
             if possible == 0 {
                 return false;
@@ -329,7 +332,7 @@ impl Lines<'_> {
                 self.out.unordered = Some((line, text.chars().take(60).collect()));
             }
         } else {
-            times = self.record(row, (0, None), line, role, records);
+            times = self.record(row, (0, None), (line, text), role, records);
         }
         let is_cut = role == if self.job.file.is_retracted { Role::Retracted } else { Role::Hidden };
         let oddities = [
@@ -341,6 +344,9 @@ impl Lines<'_> {
             .into_iter()
             .filter(|it| it.0)
             .for_each(|(_, what)| self.note(what.clone(), line, text, is_new || what == What::Retracted));
+        if let Some(&remark) = row.remark() {
+            self.note(What::Remark(remark), line, text, is_new);
+        }
         if is_new && self.job.keeps == Keeps::Lines && row.is_dated() {
             self.out.lines.push((line, line_key(text)));
         }
@@ -371,12 +377,15 @@ impl Lines<'_> {
         &mut self,
         row: Row,
         (slot, order): (usize, Option<DateOrder>),
-        line: u64,
+        (line, text): (u64, &str),
         role: Role,
         records: &mut dyn Records,
     ) -> Span {
         let Job { query, window, place: (file, station), .. } = self.job;
-        let time = if let Time::Known(stamp) = row.time { Some(query.moment(stamp)) } else { None };
+        let (time, comes_twice) = query.moment_of(row, self.stretch.last).unzip();
+        if comes_twice == Some(true) {
+            self.note(What::Remark(Remark::RepeatedHour), line, text, role == Role::New);
+        }
         self.out.offset_s = time.and_then(|it| it.offset_s);
         self.out.index.lacks_a_zone |= time.is_some_and(|it| it.offset_s.is_none());
         let is_within = match time {
@@ -456,12 +465,17 @@ impl Lines<'_> {
         for (mut trouble, is_told) in
             self.open.drain(..).filter(|it| it.0.what != What::LongHeader || it.0.count > HEADER_LINES)
         {
-            let is_of_one_row =
-                matches!(trouble.what, What::Short | What::Miscoded | What::LongHeader | What::Retracted);
+            let is_of_one_row = matches!(
+                trouble.what,
+                What::Short | What::Miscoded | What::LongHeader | What::Retracted | What::Remark(_)
+            );
             let is_long = !is_of_one_row && (trouble.count > FEW_LINES || trouble.what == What::Missing);
             trouble.span =
                 if self.stretch.last.is_empty() && is_long { Span::of(i64::MIN) } else { self.stretch.last };
             trouble.span.widen(next);
+            if matches!(trouble.what, What::Remark(Remark::NoTimeOfDay(_))) {
+                trouble.span.1 = trouble.span.1.saturating_add(DAY);
+            }
             self.stretch.reach.widen(trouble.span);
             let (troubles, window) = (&mut self.out.troubles, self.job.window);
             let is_told = is_told && (!self.job.file.is_retracted || trouble.what == What::Retracted);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use blindmesh_rows::{Unreadable, Why};
+use blindmesh_rows::{Remark, Unreadable, Why};
 
 use crate::query::Span;
 
@@ -19,6 +19,7 @@ pub enum What {
     /// Rows whose clock had begun again, so that a period may wrongly leave them out.
     UnsetClock,
     Short,
+    Remark(Remark),
     Miscoded,
     /// So many lines were taken for a header that some may be rows.
     LongHeader,
@@ -100,6 +101,7 @@ impl Trouble {
             What::Unended
                 | What::UnsetClock
                 | What::Short
+                | What::Remark(_)
                 | What::Miscoded
                 | What::LongHeader
                 | What::Retracted
@@ -133,6 +135,7 @@ impl Trouble {
                 "short",
                 format!("{lines} has fewer values than the header, so its last columns are empty: {text}"),
             ),
+            What::Remark(remark) => ("assumed", format!("{lines} {remark}: {text}")),
             What::Miscoded => (
                 "encoding",
                 format!(

@@ -63,6 +63,9 @@ pub struct Args {
     /// The order of day, month and year in such a date as 03/04/2027
     #[arg(long, value_enum, value_name = "ORDER")]
     dates: Option<Order>,
+    /// The column that gives the rows' time, where several have dates
+    #[arg(long, value_name = "COLUMN")]
+    time: Option<String>,
     /// That of files with no byte-order mark, such as windows-1252 [default: utf-8]
     #[arg(long, value_parser = |label: &str| Encoding::for_label_no_replacement(label.as_bytes()).context("no encoding has that name"))]
     encoding: Option<&'static Encoding>,
@@ -137,6 +140,7 @@ impl Args {
             order,
             encoding: self.encoding,
             takes_unended: self.unended,
+            time: self.time.as_deref().map(blindmesh_rows::Heading::new),
         };
         if query.is_in_order() { Ok(query) } else { Err(usage("--since must be before --until")) }
     }

@@ -1,0 +1,418 @@
+//! Chooses the columns that give a table's time, from its headings and many of its rows.
+//!
+//! Every reading that the rows allow is gathered. The headings rank them. If the best still differ, none is taken.
+
+use crate::cells::Cells;
+use crate::clock::{Clock, Dated, Spelling};
+use crate::heading::{Heading, has_word, is_any, names_a_time, names_the_time};
+use crate::layout::Header;
+use crate::remark::Remark;
+use crate::time::{self, Count, OfDay, Time};
+use crate::zone::Zone;
+
+const PARTS: [&[&str]; 6] = [
+    &["year", "yr", "yyyy", "yy"],
+    &["month", "mon", "mo", "mm"],
+    &["day", "dy", "dd"],
+    &["hour", "hr", "hh"],
+    &["minute", "min", "mn", "mm"],
+    &["second", "sec", "ss"],
+];
+/// Two times that are no further apart may be one moment in two zones, or a day and a time in it.
+const NEAR_MICROS: u64 = 26 * 3_600_000_000;
+
+/// Which column gives the time, where several could.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum TimeColumn {
+    /// The likeliest. That serves to know a row again, and not to show it.
+    #[default]
+    Likeliest,
+    /// The one that the evidence shows. If it shows none, the rows are not understood.
+    Sure,
+    /// This one, in each table that has dates in it.
+    Named(Heading),
+}
+
+/// What some rows show of their time.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Timing {
+    pub clock: Option<Clock>,
+    /// Two columns between which nothing decides.
+    pub rivals: Option<(Heading, Heading)>,
+    /// What is assumed of every row.
+    pub assumed: Option<Remark>,
+    /// A column that should have the time of day, and what is said of a row that gets none from it.
+    pub hours: Option<Hours>,
+    /// Whether rows share their times, as those of several sensors do.
+    pub has_shared_times: bool,
+    /// With no clock, what a later row might make one of: the columns that may count time, and those of a date's parts.
+    spare: (Vec<usize>, Option<Clock>),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Hours {
+    pub column: usize,
+    pub remark: Remark,
+    /// Whether it has had nothing in it so far.
+    is_empty: bool,
+}
+
+/// How well a heading shows that its column is the row's own time.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Rank {
+    /// The end of an interval, or a number that only looks like a time.
+    Unlikely,
+    Unnamed,
+    /// Such as `cal_date`, or the first column.
+    Named,
+    /// Such as `timestamp`.
+    TheTime,
+    Asked,
+}
+
+/// One way to read the rows' times.
+struct Reading {
+    clock: Clock,
+    rank: Rank,
+    assumed: Option<Remark>,
+    hours: Option<Hours>,
+    times: Vec<Time>,
+}
+
+struct Evidence<'a> {
+    header: &'a Header,
+    rows: &'a [Cells],
+}
+
+impl Timing {
+    pub fn of(header: &Header, rows: &[Cells], asked: TimeColumn) -> Self {
+        let evidence = Evidence { header, rows };
+        let mut readings = evidence.readings(asked);
+        let Some(best) = best_of(&readings) else {
+            let counters = (0..header.headings.len().max(1)).filter(|&at| evidence.may_count(at));
+            return Self { spare: (counters.collect(), evidence.parts()), ..Self::default() };
+        };
+        let best = readings.remove(best);
+        let names =
+            |other: &Reading| [&best, other].map(|it| Heading::at(&header.headings, it.clock.first_column()));
+        let mut others = readings.iter().filter(|it| it.may_replace(&best));
+        let rivals = others.clone().find(|it| !it.is_near(&best) && asked != TimeColumn::Likeliest);
+        let near = others.find(|it| it.is_near(&best) && !it.keeps_step_with(&best));
+        Self {
+            rivals: rivals.map(|it| names(it).into()),
+            assumed: best.assumed.or(near.map(names).map(|[used, other]| Remark::NearTimes(used, other))),
+            has_shared_times: best.repeats() > 1,
+            clock: Some(best.clock),
+            hours: best.hours,
+            spare: Default::default(),
+        }
+    }
+
+    /// Whether more rows could show better.
+    pub fn is_in_doubt(&self) -> bool {
+        let is_unread = |it: &Hours| !self.clock.as_ref().is_some_and(|clock| clock.uses(it.column));
+        self.rivals.is_some()
+            || matches!(self.assumed, Some(Remark::Hhmm(_) | Remark::Yyyymmddhh(_)))
+            || self.hours.as_ref().is_some_and(is_unread)
+    }
+
+    /// Whether a row has a date, or a time of day, where the earlier ones had none.
+    #[inline]
+    pub fn is_news(&self, row: &Cells) -> bool {
+        match (&self.clock, &self.hours) {
+            (Some(_), None) => false,
+            (Some(clock), Some(hours)) => {
+                let cell = row.get(hours.column);
+                !clock.uses(hours.column) && !cell.is_empty() && (hours.is_empty || OfDay::of(cell).is_some())
+            }
+            (None, _) => {
+                row.iter().any(|it| Time::of(it) != Time::None)
+                    || self.spare.0.iter().any(|&at| Count::readings(row.get(at)).next().is_some())
+                    || self.spare.1.as_ref().is_some_and(|it| it.read(row).is_some())
+            }
+        }
+    }
+}
+
+/// Of the best ranked, the first that moves on, and has a time of day.
+fn best_of(readings: &[Reading]) -> Option<usize> {
+    let best =
+        (0..readings.len()).rev().max_by_key(|&at| (readings[at].rank, !readings[at].stands_still()))?;
+    let is_finer = |it: &Reading| {
+        it.rank >= Rank::Named
+            && !it.is_of_days()
+            && it.is_near(&readings[best])
+            && (it.clock.first_column() == 0
+                || it.rank == readings[best].rank
+                || readings[best].repeats() > 0)
+    };
+    let may_be_refined = readings[best].is_of_days() && readings[best].rank != Rank::Asked;
+    Some(readings.iter().position(|it| may_be_refined && is_finer(it)).unwrap_or(best))
+}
+
+impl Reading {
+    fn known(&self) -> impl Iterator<Item = &Time> + Clone {
+        self.times.iter().filter(|it| **it != Time::None)
+    }
+
+    /// How many rows have the time of the one before.
+    fn repeats(&self) -> usize {
+        self.known().zip(self.known().skip(1)).filter(|(one, next)| one == next).count()
+    }
+
+    fn stands_still(&self) -> bool {
+        self.repeats() > 0 && self.repeats() + 1 == self.known().count()
+    }
+
+    fn is_of_days(&self) -> bool {
+        self.known().all(Time::has_no_time_of_day)
+    }
+
+    /// Whether it has as good a claim to be the time.
+    fn may_replace(&self, best: &Self) -> bool {
+        let is_as_full = self.known().count() >= best.known().count();
+        match (self.stands_still(), best.stands_still()) {
+            _ if best.rank == Rank::Asked || !is_as_full => false,
+            (true, false) => false,
+            (false, true) => self.rank >= best.rank.min(Rank::Named) && !self.is_near(best),
+            _ => self.rank >= best.rank,
+        }
+    }
+
+    /// For each row that both read, how far apart they are at least.
+    fn distances(&self, other: &Self) -> impl Iterator<Item = u64> {
+        self.times.iter().zip(&other.times).filter_map(|(one, other)| {
+            let pairs = one.stamps().flat_map(|one| other.stamps().map(move |other| (one, other)));
+            pairs.map(|(one, other)| one.civil_micros().abs_diff(other.civil_micros())).min()
+        })
+    }
+
+    fn is_near(&self, other: &Self) -> bool {
+        let (near, all) = self
+            .distances(other)
+            .fold((0, 0), |(near, all), it| (near + usize::from(it <= NEAR_MICROS), all + 1));
+        near * 2 > all
+    }
+
+    /// Whether they are one clock, perhaps in two zones or to two precisions.
+    fn keeps_step_with(&self, other: &Self) -> bool {
+        const QUARTER_HOUR: u64 = 900_000_000;
+        self.is_of_days() || self.distances(other).all(|it| (it + 999_999) % QUARTER_HOUR < 2_000_000)
+    }
+}
+
+impl Evidence<'_> {
+    fn heading(&self, at: usize) -> &str {
+        self.header.headings.get(at).map_or("", String::as_str)
+    }
+
+    /// A column's cells that have something in them.
+    fn filled(&self, at: usize) -> impl Iterator<Item = &str> + Clone {
+        self.rows.iter().map(move |it| it.get(at)).filter(|it| !it.is_empty())
+    }
+
+    fn width(&self) -> usize {
+        self.rows.iter().map(Cells::len).max().unwrap_or(0)
+    }
+
+    fn may_count(&self, at: usize) -> bool {
+        names_a_time(self.heading(at))
+            || at == 0 && (self.header.headings.is_empty() || self.heading(0).eq_ignore_ascii_case("t"))
+    }
+
+    fn readings(&self, asked: TimeColumn) -> Vec<Reading> {
+        let is_asked = |at: usize| asked == TimeColumn::Named(Heading::at(&self.header.headings, at));
+        // Campbell's loggers have one place for it.
+        let is_fixed = self.header.is_strict && self.heading(0) == "TIMESTAMP";
+        let columns = (0..self.width()).filter(|&at| !is_fixed || at == 0 || is_asked(at));
+        let mut readings = Vec::from_iter(columns.filter_map(|at| self.reading_at(at, is_asked(at), asked)));
+        // With no heading to say so, a number is the time only if no date contradicts it.
+        if let [first, others @ ..] = &mut readings[..]
+            && matches!(first.clock, Clock::Date(Dated { count: Some(_), .. }))
+            && self.header.headings.is_empty()
+            && first.rank != Rank::Asked
+            && !others.is_empty()
+            && others.iter().all(|it| !it.is_near(first))
+        {
+            first.rank = Rank::Unlikely;
+        }
+        if let Some(clock) = self.parts() {
+            let rank = match readings.first() {
+                _ if is_asked(clock.first_column()) => Rank::Asked,
+                Some(first) if first.clock.first_column() == 0 => Rank::Named,
+                _ => Rank::TheTime,
+            };
+            let parts = self.read(clock, rank);
+            let is_needed = rank == Rank::Asked || readings.iter().all(|it| !it.is_near(&parts));
+            readings.extend((is_needed && parts.known().next().is_some()).then_some(parts));
+        }
+        readings
+    }
+
+    fn read(&self, clock: Clock, rank: Rank) -> Reading {
+        let times = self.rows.iter().map(|it| clock.read(it).unwrap_or(Time::None)).collect();
+        Reading { clock, rank, assumed: None, hours: None, times }
+    }
+
+    fn reading_at(&self, at: usize, is_asked: bool, asked: TimeColumn) -> Option<Reading> {
+        let heading = self.heading(at);
+        let (count, mut assumed) =
+            if is_asked || self.may_count(at) { self.count_in(at) } else { (None, None) };
+        let time_of = |cell| count.and_then(|it| it.read(cell, None)).unwrap_or_else(|| Time::of(cell));
+        let dates = Vec::from_iter(self.filled(at).map(time_of).filter(|it| *it != Time::None));
+        let is_usual = dates.len() * 2 >= self.rows.len();
+        let rank = match () {
+            () if dates.is_empty() => return None,
+            () if is_asked => Rank::Asked,
+            () if names_the_time(heading) => Rank::TheTime,
+            () if !is_usual && at > 0 && !names_a_time(heading) => return None,
+            () if !is_usual || at > 0 && has_word(heading, &["end", "stop", "to", "off"]) => Rank::Unlikely,
+            () if at == 0 || names_a_time(heading) => Rank::Named,
+            () => Rank::Unnamed,
+        };
+        let mut dated = Dated { date: at, count, ..Dated::default() };
+        let (mut hours, are_days) = (None, dates.iter().all(Time::has_no_time_of_day));
+        if are_days && let Some(column) = self.column_of_hours(at, asked) {
+            let has_several_days = dates.iter().any(|it| *it != dates[0]);
+            let (spelling, is_sure) = self.spelling_in(column, at, has_several_days).unzip();
+            let name = Heading::at(&self.header.headings, column);
+            dated.of_day = spelling.map(|it| (column, it));
+            assumed = assumed.or((is_sure == Some(false)).then_some(Remark::Hhmm(name)));
+            let is_empty = self.filled(column).next().is_none();
+            hours = Some(Hours { column, remark: Remark::NoTimeOfDay(name), is_empty });
+        }
+        let last = dated.of_day.map_or(at, |it| it.0);
+        dated.half = Some(last + 1).filter(|&it| (!are_days || last != at) && self.has_halves(it));
+        let unit = |at: usize| self.header.units.get(at).map_or("", String::as_str);
+        dated.zone =
+            [self.heading(last), heading, unit(last), unit(at)].into_iter().find_map(Zone::in_heading);
+        dated.zone_column = self.column_of_zones(at);
+        dated.has_bare_midnights = dated.zone.is_some() && last == at && !are_days;
+        Some(Reading { assumed, hours, ..self.read(Clock::Date(dated), rank) })
+    }
+
+    /// What the bare numbers of one column stand for, and what is assumed by that.
+    fn count_in(&self, at: usize) -> (Option<Count>, Option<Remark>) {
+        let mut votes = Vec::<(Count, usize)>::new();
+        for count in self.filled(at).flat_map(Count::readings) {
+            match votes.iter_mut().find(|it| it.0 == count) {
+                Some(known) => known.1 += 1,
+                None => votes.push((count, 1)),
+            }
+        }
+        let most = votes.iter().map(|it| it.1).max().unwrap_or(0);
+        votes.retain(|it| it.1 == most);
+        match votes[..] {
+            _ if !names_a_time(self.heading(at)) && most * 2 < self.rows.len() => (None, None),
+            [] => (None, None),
+            [(only, _)] => (Some(only), None),
+            // Such a number as 1997070100 is an hour of 1997, or a second of 2033.
+            [..] => {
+                let numbers = Vec::from_iter(self.filled(at).filter_map(|it| it.parse::<u64>().ok()));
+                let since_1970 = votes.iter().map(|it| it.0).find(|it| *it != Count::Packed);
+                let ends_a_day = numbers.windows(2).any(|it| it[0] % 100 > it[1] % 100 && it[0] < it[1]);
+                if has_word(self.heading(at), &["epoch", "unix", "unixtime", "s", "sec", "seconds"]) {
+                    (since_1970, None)
+                } else if ends_a_day && numbers.len() > 3 {
+                    (Some(Count::Packed), None)
+                } else if votes.iter().any(|it| it.0 == Count::Packed)
+                    && numbers.iter().all(|it| *it >= 1_900_000_000)
+                {
+                    (Some(Count::Packed), Some(Remark::Yyyymmddhh(Heading::at(&self.header.headings, at))))
+                } else {
+                    (since_1970, None)
+                }
+            }
+        }
+    }
+
+    /// The column that has, or should have, the time of day for a column of days. Names count before neighbours.
+    fn column_of_hours(&self, date: usize, asked: TimeColumn) -> Option<usize> {
+        let claim = |at: usize| {
+            let (heading, is_beside) = (self.heading(at), at.abs_diff(date) == 1);
+            let read = self.filled(at).filter(|it| OfDay::of(it).is_some()).count();
+            let is_read = read > 0 && (read * 2 >= self.filled(at).count() || names_the_time(heading));
+            let is_named = names_the_time(heading)
+                && has_word(heading, &["time", "zeit", "uhrzeit", "hhmm", "hhmmss"])
+                || is_beside && (is_any(heading, PARTS[3]) || heading.ends_with("_tm"));
+            let has_dates = || {
+                self.filled(at).any(|it| Time::of(it) != Time::None || Count::readings(it).next().is_some())
+            };
+            let is_a_length = has_word(heading, &["duration", "elapsed", "interval", "uptime", "runtime"]);
+            let claim = match is_read {
+                true if asked == TimeColumn::Named(Heading::at(&self.header.headings, at)) => 6,
+                _ if is_a_length => return None,
+                true if is_named => 5,
+                true if is_beside && names_a_time(heading) => 4,
+                false if is_named && self.filled(at).next().is_none() => 4,
+                true if is_beside => 3,
+                true if names_a_time(heading) => 2,
+                false if is_named && !has_dates() => 1,
+                _ => return None,
+            };
+            Some((claim, at == date + 1))
+        };
+        let width = self.width().max(self.header.headings.len());
+        let claims = (date + 1..width).chain(0..date).rev().filter_map(|at| Some((claim(at)?, at)));
+        claims.max_by_key(|it| it.0).map(|it| it.1)
+    }
+
+    /// The one way in which a column spells its times of day, and whether that is sure.
+    fn spelling_in(&self, at: usize, date: usize, has_several_days: bool) -> Option<(Spelling, bool)> {
+        let (heading, cells) = (self.heading(at), self.filled(at));
+        let reads = |it: Spelling| cells.clone().filter(|cell| it.read(cell).is_some()).count();
+        let fits = |it: Spelling| reads(it) * 10 >= cells.clone().count() * 9;
+        let longest = cells.clone().map(str::len).max()?;
+        let may_be_a_number =
+            at == date + 1 && (is_any(heading, &["time", "zeit", "uhrzeit"]) || heading.ends_with("_tm"));
+        if reads(Spelling::Colons) > 0 {
+            Some((Spelling::Colons, true))
+        } else if has_word(heading, &["hhmmss"]) || may_be_a_number && longest > 4 {
+            fits(Spelling::Hhmmss).then_some((Spelling::Hhmmss, true))
+        } else if has_word(heading, &["hhmm"]) {
+            fits(Spelling::Hhmm).then_some((Spelling::Hhmm, true))
+        } else {
+            let is_padded = cells.clone().any(|it| it.len() == 4 && it.starts_with('0'));
+            (may_be_a_number && longest > 2 && fits(Spelling::Hhmm))
+                .then_some((Spelling::Hhmm, is_padded || has_several_days))
+        }
+    }
+
+    fn has_halves(&self, at: usize) -> bool {
+        self.filled(at).filter(|it| time::is_after_noon(it).is_some()).count() * 2 > self.rows.len()
+    }
+
+    /// The nearest after the date, since each of a table's times may have its own.
+    fn column_of_zones(&self, date: usize) -> Option<(usize, bool)> {
+        (date + 1..self.header.headings.len()).chain(0..date).find_map(|at| {
+            let heading = self.heading(at);
+            let is_of_usgs = heading.ends_with("tz_cd") || heading.ends_with("time_datum_cd");
+            let is_named = is_any(heading, &["tz", "timezone", "time_zone", "time zone"]);
+            (is_of_usgs || is_named).then_some((at, is_of_usgs))
+        })
+    }
+
+    /// The columns whose headings name a date's parts.
+    fn parts(&self) -> Option<Clock> {
+        let (headings, mut columns) = (&self.header.headings, Vec::<usize>::new());
+        for names in PARTS {
+            // Elsewhere `mm` is rain.
+            let is_terse = headings
+                .iter()
+                .any(|it| it.eq_ignore_ascii_case(if columns.len() > 3 { "hh" } else { "dd" }));
+            let is_it = |heading: &str| {
+                names.iter().any(|it| it.eq_ignore_ascii_case(heading) && (*it != "mm" || is_terse))
+            };
+            let Some(at) = (0..headings.len()).find(|at| !columns.contains(at) && is_it(&headings[*at]))
+            else {
+                break;
+            };
+            columns.push(at);
+        }
+        // A column called `min` that stands apart is a least value.
+        let together =
+            (3..columns.len()).find(|&at| columns[at] > columns[..at].iter().max().map_or(0, |it| it + 1));
+        columns.truncate(together.unwrap_or(PARTS.len()));
+        (columns.len() >= 3).then_some(Clock::Parts(columns))
+    }
+}
