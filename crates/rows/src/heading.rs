@@ -26,6 +26,21 @@ const TIME_WORDS: [&str; 17] = [
 /// They say how a time is written, and not what it is the time of.
 const PLAIN_WORDS: [&str; 8] = ["and", "in", "gmt", "local", "standard", "iso", "hhmm", "hhmmss"];
 
+const OTHER_TIMES: [&str; 12] = [
+    "end",
+    "stop",
+    "to",
+    "off",
+    "cal",
+    "calibration",
+    "calibrated",
+    "change",
+    "modified",
+    "updated",
+    "analysis",
+    "expiry",
+];
+
 /// The start of a heading, by which a message or a person names a column.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Heading(ArrayString<40>);
@@ -70,6 +85,16 @@ pub fn names_the_time(heading: &str) -> bool {
         is_any(word, &TIME_WORDS) || is_any(word, &PLAIN_WORDS) || crate::time::zone_of(word).is_some()
     };
     (names_a_time(name) || has_word(name, &["hhmm", "hhmmss"])) && words(name).all(is_plain)
+}
+
+/// Whether it names an interval's end, or when something was done to the sensor or the record, as `LastChangeDate` does.
+pub fn names_another_time(heading: &str) -> bool {
+    let is_one = |word: &str| {
+        let humps = word.match_indices(char::is_uppercase).map(|it| it.0).chain([word.len()]);
+        let mut parts = humps.scan(0, |from, to| Some(&word[std::mem::replace(from, to)..to]));
+        is_any(word, &OTHER_TIMES) || parts.any(|it| is_any(it, &OTHER_TIMES))
+    };
+    words(heading).any(is_one)
 }
 
 pub fn has_word(heading: &str, any: &[&str]) -> bool {

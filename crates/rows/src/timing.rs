@@ -4,7 +4,7 @@
 
 use crate::cells::Cells;
 use crate::clock::{Clock, Dated, Spelling};
-use crate::heading::{Heading, has_word, is_any, names_a_time, names_the_time};
+use crate::heading::{Heading, has_word, is_any, names_a_time, names_another_time, names_the_time};
 use crate::layout::Header;
 use crate::remark::Remark;
 use crate::time::{self, Count, OfDay, Time};
@@ -60,10 +60,10 @@ pub struct Hours {
 /// How well a heading shows that its column is the row's own time.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Rank {
-    /// The end of an interval, or a number that only looks like a time.
+    /// Such as `cal_date` or `end`, or a number that only looks like a time.
     Unlikely,
     Unnamed,
-    /// Such as `cal_date`, or the first column.
+    /// Such as `sample_date`, or the first column.
     Named,
     /// Such as `timestamp`.
     TheTime,
@@ -266,7 +266,7 @@ impl Evidence<'_> {
             () if is_asked => Rank::Asked,
             () if names_the_time(heading) => Rank::TheTime,
             () if !is_usual && at > 0 && !names_a_time(heading) => return None,
-            () if !is_usual || at > 0 && has_word(heading, &["end", "stop", "to", "off"]) => Rank::Unlikely,
+            () if !is_usual || names_another_time(heading) => Rank::Unlikely,
             () if at == 0 || names_a_time(heading) => Rank::Named,
             () => Rank::Unnamed,
         };
