@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use crate::chores::Chores;
 use crate::limits::{ALL_BACKLOG_BYTES, BACKLOG_BYTES, BACKLOG_PAUSE_BYTES};
 use crate::news::News;
 use crate::rush::SigningPace;
@@ -22,6 +23,7 @@ pub(crate) struct Outputs {
     commit_due: Option<Now>,
     last_number: u64,
     pub signing: SigningPace,
+    pub chores: Chores,
     /// The hash of what each part's file was last known to have.
     pub files: BTreeMap<&'static str, blake3::Hash>,
 }

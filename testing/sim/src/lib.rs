@@ -22,6 +22,9 @@ mod machine;
 mod mishaps;
 mod multitude;
 mod network;
+#[cfg(test)]
+mod overload;
+mod processors;
 mod quorums;
 mod reads;
 #[cfg(test)]

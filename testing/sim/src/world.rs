@@ -16,6 +16,7 @@ use crate::ledger::Ledger;
 use crate::liar::Liar;
 use crate::machine::Machine;
 use crate::network::{Network, Process};
+use crate::processors::{Processors, stopwatch};
 use crate::quorums::Promises;
 use crate::reads::Readings;
 use crate::{Tally, Violation, cast};
@@ -31,6 +32,7 @@ pub struct World {
     pub recovery: RecoveryKey,
     pub machines: Vec<Machine>,
     pub network: Network,
+    pub processors: Processors,
     pub liar: Option<Liar>,
     pub ledger: Ledger,
     pub erasure: Erasure,
@@ -86,6 +88,7 @@ impl World {
             recovery,
             machines,
             network,
+            processors: Processors::default(),
             liar: None,
             ledger,
             erasure,
@@ -154,14 +157,17 @@ impl World {
         while let Some(entry) = self.agenda.first_entry().filter(|entry| entry.key().0 <= end) {
             let ((at, order), (process, happening)) = entry.remove_entry();
             self.now = at;
-            let paused_until = self.machines[process.0].paused_until;
+            let paused_until =
+                self.machines[process.0].paused_until.max(self.processors.busy_until(process.0));
             if self.happenings > self.most_happenings {
                 return Err(Violation::Livelock);
             } else if paused_until > at {
                 // Keeping its place in the order keeps a connection's frames in theirs.
                 self.agenda.insert((paused_until, order), (process, happening));
             } else if self.process(process.0) == Some(process) {
+                let began = stopwatch();
                 self.happen(process, happening)?;
+                self.processors.charge(process.0, at, began);
             }
         }
         self.now = end;

@@ -120,6 +120,10 @@ impl Engine {
         if !self.make_room_for(&conn) {
             return self.out.act(Action::Close { conn: id, flush: false });
         }
+        if conn.is_archive() && self.role == Role::Archive {
+            // Our own dial could only cross this. If it ended much later, the peer would take it for a new start of ours.
+            self.dialler.cancel(cx!(self), |to, _| to == peer);
+        }
         self.conns.insert(id, conn);
         self.side.with_publisher(|it| it.on_opened(cx!(self), id));
         let mut hello = Message::hello(self.config.protocol, mesh, heads);

@@ -19,12 +19,22 @@ struct Entry {
 
 impl Claimers {
     pub fn of(&self, producer: MachineId) -> impl Iterator<Item = usize> {
+        #[cfg(any(test, feature = "testing"))]
+        crate::effort::note_look();
         self.0.get(&producer).into_iter().flat_map(|entry| &entry.places).map(|&place| place.into())
     }
 
     /// A producer that nobody claims may have been claimed at any version.
     pub fn may_have_changed(&self, producer: MachineId, since_version: u64) -> bool {
         self.0.get(&producer).is_none_or(|entry| entry.changed_at_version > since_version)
+    }
+
+    /// The producers that somebody claims, and whose claims have changed. They are in order of id.
+    pub fn changed_since(&self, version: u64) -> Vec<MachineId> {
+        let changed = self.0.iter().filter(|(_, entry)| entry.changed_at_version > version);
+        let mut changed = Vec::from_iter(changed.map(|(&producer, _)| producer));
+        changed.sort_unstable();
+        changed
     }
 
     /// One archive's claim of a producer has changed, or what that counts for.

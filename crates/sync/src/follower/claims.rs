@@ -248,6 +248,11 @@ impl Claims {
         self.claimers.may_have_changed(producer, since_version)
     }
 
+    /// The producers of which that is so, but for those that nobody claims.
+    pub fn changed_since(&self, version: u64) -> Vec<MachineId> {
+        self.claimers.changed_since(version)
+    }
+
     /// The archives that claim anything of a producer, in order of id.
     pub fn claimers_of(&self, producer: MachineId) -> impl Iterator<Item = (MachineId, &Claimant)> {
         self.claimers.of(producer).filter_map(|place| self.holders.get_index(place)).map(|(&id, it)| (id, it))

@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use blindmesh_roster::Role;
+use blindmesh_seal::MachineId;
 
 use super::Claims;
 use super::announce::WINDOW_BYTES;
@@ -26,6 +27,10 @@ use crate::{ConnId, Now, Refusal};
 
 const UNANSWERED_PINGS: usize = 16;
 const ASK_AGAIN: Duration = Duration::from_millis(500);
+/// An archive whose housekeeping pauses for this long has not been reading its sockets either.
+const DEAF: Duration = Duration::from_millis(1_500);
+/// How often the silence that a new connection is allowed can be doubled.
+const DOUBLINGS: u32 = 3;
 const TIME_TO_DIAL: Duration = Duration::from_secs(3);
 
 /// A connection is flowing while it brings this much in each span: a small share of a thin line that many fill.
@@ -87,6 +92,11 @@ pub(super) struct Heartbeats {
     pings: BTreeMap<ConnId, Pings>,
     /// Those on which we have yet to ask for the have-list. A heartbeat would make it pass for empty.
     pub unfollowed: BTreeSet<ConnId>,
+    /// When we last looked for the silent, and since when such looks have come on time.
+    looked_at: Now,
+    listening_since: Now,
+    /// How many connections to each archive we have ended in a row, that it had yet to answer on.
+    given_up: BTreeMap<MachineId, u32>,
 }
 
 #[derive(Default)]
@@ -243,6 +253,7 @@ impl Heartbeats {
         let (_, asked) = asked.ok_or(Refusal::Unexpected)?;
         (pings.answered, pings.was_prompt) = (Some(asked), cx.now < asked.at + SILENCE);
         pings.listed_at = pings.listed_at.max(asked.is_afresh().then_some(asked.at));
+        cx.conns.get(conn).inspect(|open| _ = self.given_up.remove(&open.peer));
         cx.tell(News::RoundTrip { conn, rtt: cx.now - asked.at });
         Ok(asked)
     }
@@ -321,7 +332,14 @@ impl Heartbeats {
     /// Ends the connections that have been silent for too long since a ping. On a full line, that is one which has
     /// lost several packets in a row, and TCP would leave it silent until its archive passed for dark.
     /// Others may have failed with it, or our own line may have.
+    ///
+    /// An archive holds no silence against a peer while it was not listening itself. And if a new connection is as silent as the
+    /// last, dialling is no cure: the peer is busy, and each new connection costs it a have-list.
     pub fn drop_the_silent(&mut self, cx: &mut Cx, traffic: &Traffic) {
+        let is_archive = cx.role == Role::Archive;
+        if is_archive && cx.now > std::mem::replace(&mut self.looked_at, cx.now) + DEAF {
+            self.listening_since = cx.now;
+        }
         let shared_rtt = cx.conns.shared_rtt(cx.role, cx.now);
         for (conn, open) in cx.conns.archives() {
             let pings = self.pings.get(&conn);
@@ -334,7 +352,11 @@ impl Heartbeats {
             let is_last_chance =
                 cx.role != Role::Gateway && pings.is_some_and(|it| it.is_nearly_dark(cx.now));
             let heard_at = if is_last_chance { Now::ZERO } else { open.heard_at };
-            if asked.is_some_and(|at| cx.now > at.max(heard_at) + allowed) {
+            let allowed = allowed * (1 << self.given_up.get(&open.peer).copied().unwrap_or(0).min(DOUBLINGS));
+            if asked.is_some_and(|at| cx.now > at.max(heard_at).max(self.listening_since) + allowed) {
+                if is_archive && pings.is_some_and(|it| it.answered.is_none()) {
+                    *self.given_up.entry(open.peer).or_default() += 1;
+                }
                 cx.close(conn, false);
                 self.pings.values_mut().for_each(|pings| pings.hurry(HEARTBEAT));
             }

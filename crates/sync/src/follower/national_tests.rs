@@ -9,6 +9,7 @@ use blindmesh_seal::{BatchId, MachineId};
 use blindmesh_store::Run;
 
 use super::Follower;
+use crate::chores::Chores;
 use crate::kit::{ADMIN, ARCHIVES, Kit, id, key, request};
 use crate::limits::LIVE_AFTER_CLOSE;
 use crate::news::News;
@@ -75,8 +76,8 @@ impl Node {
 fn a_census_counts_again_only_what_has_changed_and_still_notices_a_loss_at_once() {
     let mut node = Node::among(100, 20, 0);
     let recounted = |node: &mut Node| {
-        let mut due = node.follower.tallies.outdated(&node.kit.cx(), &node.follower.claims);
-        node.follower.watch_copies(&mut node.kit.cx());
+        let mut due = node.follower.tallies.clone().take_outdated(&node.kit.cx(), &node.follower.claims);
+        Chores::run(&mut node.kit.cx(), |cx, slice| node.follower.watch_copies(cx, slice));
         due.retain(|it| node.producers.contains(it));
         due
     };
@@ -117,7 +118,7 @@ fn a_keeper_does_not_ask_every_archive_about_what_it_fetches_anyway() {
     for end in 11..14 {
         node.kit.news();
         node.write(0..100, end);
-        node.follower.review_share(&mut node.kit.cx());
+        Chores::run(&mut node.kit.cx(), |cx, slice| node.follower.review_share(cx, slice));
     }
     assert!(!node.follower.share.producers().is_empty());
     assert!(!node.kit.news().iter().any(|news| matches!(news, News::AskAbout(_))));
@@ -153,14 +154,15 @@ fn time_what_holds_the_engines_lock() {
         let mut node = Node::among(10_000, 120, dark);
         for (end, writers) in (11..).zip([55, 55, 55, 55, 3_000, 3_000]) {
             node.write(0..writers, end);
-            let review = node.time(Follower::review_share);
-            let watch = node.time(Follower::watch_copies);
+            let review = node.time(|it, cx| Chores::run(cx, |cx, slice| it.review_share(cx, slice)));
+            let watch = node.time(|it, cx| Chores::run(cx, |cx, slice| it.watch_copies(cx, slice)));
             let summary = node.time(|it, cx| it.summary_for_visitors(cx));
             println!(
                 "{dark} dark, {writers} writing: {review:.1?} review, {watch:.1?} watch, {summary:.1?} summary"
             );
         }
-        let darkness = node.time(Follower::announce_darkness);
+        let darkness =
+            node.time(|it, cx| Chores::run(cx, |cx, slice| it.stranded.announce(cx, &it.claims, slice)));
         let census = node.time(Follower::take_census);
         let outlook = node.time(|it, cx| it.outlook_of_shares(cx));
         let saving = node.time(Follower::remember_runs);

@@ -19,6 +19,7 @@ use super::announce::in_frames;
 use super::claims::Word;
 use super::need::Ours;
 use super::{Claims, producers};
+use crate::chores::{Backlog, Slice};
 use crate::cx::Cx;
 use crate::limits::STRANDED_RUNS;
 use crate::wire::{Message, ProducerRuns};
@@ -48,8 +49,10 @@ pub(super) struct Stranded {
     round: (Now, usize),
     /// What we lack, of all that dark archives told us themselves.
     to_save: BTreeMap<MachineId, Vec<DarkRuns>>,
-    /// The version of the claims in which those were found. `None` if all have to be found again.
+    is_unsaved: bool,
+    /// The version of the claims in which those were found, but for the `backlog`. `None` if all have to be found again.
     found_in: Option<u64>,
+    backlog: Backlog,
 }
 
 /// Some runs of one producer on a dark archive.
@@ -107,9 +110,21 @@ impl Stranded {
     }
 
     /// Saves what only dark archives had, and tells followers, so that every node reports the same loss.
-    pub fn announce(&mut self, cx: &mut Cx, claims: &Claims) {
-        if self.found_in != Some(claims.version()) {
-            self.find_changes(cx, claims);
+    pub fn announce(&mut self, cx: &mut Cx, claims: &Claims, slice: &Slice) {
+        if !self.is_under_way() && self.found_in != Some(claims.version()) {
+            let since = self.found_in.replace(claims.version());
+            let has_changed = |&it: &MachineId| since.is_none_or(|since| claims.may_have_changed(it, since));
+            self.backlog.extend(producers(cx.roster).filter(has_changed));
+            self.is_unsaved |= since.is_none();
+        }
+        let mut backlog = std::mem::take(&mut self.backlog);
+        slice.work_off(&mut backlog, |lot| self.find_changes(cx, claims, lot));
+        self.backlog = backlog;
+        if self.is_under_way() {
+            return;
+        }
+        if std::mem::take(&mut self.is_unsaved) {
+            self.save(cx);
         }
         save_hearsay(cx, claims);
         if cx.now >= self.round.0 {
@@ -122,11 +137,13 @@ impl Stranded {
         }
     }
 
-    fn find_changes(&mut self, cx: &mut Cx, claims: &Claims) {
-        let (me, since) = (cx.me(), self.found_in.replace(claims.version()));
-        let has_changed = |&it: &MachineId| since.is_none_or(|since| claims.may_have_changed(it, since));
-        let mut is_unsaved = since.is_none();
-        for producer in producers(cx.roster).filter(has_changed) {
+    pub fn is_under_way(&self) -> bool {
+        !self.backlog.is_empty()
+    }
+
+    fn find_changes(&mut self, cx: &Cx, claims: &Claims, producers: Vec<MachineId>) {
+        let me = cx.me();
+        for producer in producers {
             let live = claims.live_runs(producer).flat_map(|(_, runs)| runs).map(Run::positions);
             self.set(
                 producer,
@@ -134,11 +151,8 @@ impl Stranded {
             );
             // Those that are live now may be dark by our next start, and any teller removed. So what we save counts on neither.
             let own = find(cx, claims, producer, |word| word.sender == me, RangeSet::new());
-            is_unsaved |= self.to_save.remove(&producer).unwrap_or_default() != own;
+            self.is_unsaved |= self.to_save.remove(&producer).unwrap_or_default() != own;
             self.to_save.extend((!own.is_empty()).then_some((producer, own)));
-        }
-        if is_unsaved {
-            self.save(cx);
         }
     }
 
@@ -240,6 +254,7 @@ mod tests {
     use blindmesh_seal::BatchId;
 
     use super::*;
+    use crate::chores::Chores;
     use crate::kit::{ADMIN, ARCHIVES, Kit, id, request};
 
     #[test]
@@ -252,7 +267,7 @@ mod tests {
         let runs = vec![Run { start: 0, end: 1, base: None, tip: BatchId::from_bytes([1; 32]) }];
         let list = names.iter().map(|name| ProducerRuns { producer: id(name), runs: runs.clone() });
         claims.apply(id(ARCHIVES[1]), list.collect(), true);
-        stranded.announce(&mut kit.cx(), &claims);
+        Chores::run(&mut kit.cx(), |cx, slice| stranded.announce(cx, &claims, slice));
         let told = |kit: &mut Kit, conn| {
             let count = |it| if let Message::Stranded { runs, .. } = it { runs.len() } else { 0 };
             kit.advance(ROUND);
@@ -263,14 +278,14 @@ mod tests {
         stranded.greet(&mut kit.cx(), early);
         for expected in [820, 1_024, 156, 0] {
             assert_eq!(told(&mut kit, early), expected);
-            stranded.announce(&mut kit.cx(), &claims);
+            Chores::run(&mut kit.cx(), |cx, slice| stranded.announce(cx, &claims, slice));
         }
 
         stranded.greet(&mut kit.cx(), late);
         assert_eq!(told(&mut kit, late), 820);
         claims.excuse(id(ARCHIVES[1]), Now::MAX, true);
         claims.refresh_liveness(kit.now);
-        stranded.announce(&mut kit.cx(), &claims);
+        Chores::run(&mut kit.cx(), |cx, slice| stranded.announce(cx, &claims, slice));
         assert_eq!(told(&mut kit, late), 0);
     }
 }

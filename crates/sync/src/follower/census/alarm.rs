@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
+use std::time::Duration;
 
 use blindmesh_seal::MachineId;
 use rangemap::RangeSet;
@@ -12,14 +13,13 @@ use rangemap::RangeSet;
 use super::{Census, Tally};
 use crate::Now;
 use crate::follower::Claims;
-use crate::limits::{ALARM_GRACE, CENSUS, COPIES, RECEIPTS_DUE};
+use crate::limits::{ALARM_GRACE, COPIES, RECEIPTS_DUE};
 
 #[derive(Default)]
 pub(crate) struct Alarm {
     watched: BTreeMap<MachineId, Watch>,
-    next_census: Now,
-    /// The version of the claims at the last census, unless that found anything below three.
-    safe_at_version: Option<u64>,
+    is_alarming: bool,
+    is_any_scarce: bool,
     is_any_nowhere: bool,
     has_scarce_side: bool,
 }
@@ -30,6 +30,13 @@ struct Watch {
     was_safe: RangeSet<u64>,
     /// Positions that are below three, by when they were first seen to be. Oldest first.
     below: VecDeque<(Now, RangeSet<u64>)>,
+    counted_at: Now,
+    /// Whether some of those have had three.
+    has_fallen: bool,
+    /// Whether some have no copy at all.
+    is_nowhere: bool,
+    /// If some are a side of a fork: whether an archive had those positions when we first heard it.
+    contest_is_old: Option<bool>,
 }
 
 impl Watch {
@@ -56,7 +63,23 @@ impl Watch {
             next.extend(std::mem::take(oldest));
             self.below.pop_front();
         }
-        !fallen.is_empty() || self.below.front().is_some_and(|(since, _)| now >= *since + ALARM_GRACE)
+        (self.counted_at, self.has_fallen) = (now, !fallen.is_empty());
+        self.is_nowhere = tally.below_three().any(|it| it.copies == 0);
+        self.is_alarming(now)
+    }
+
+    /// Its tally is known to have held at `held_at`, and when it was made. Time that has passed since proves nothing.
+    fn has_been_below_for(&self, time: Duration, held_at: Now) -> bool {
+        self.below.front().is_some_and(|(since, _)| held_at.max(self.counted_at) >= *since + time)
+    }
+
+    fn is_alarming(&self, held_at: Now) -> bool {
+        self.has_fallen || self.has_been_below_for(ALARM_GRACE, held_at)
+    }
+
+    fn has_scarce_side(&self, held_at: Now) -> bool {
+        self.has_been_below_for(RECEIPTS_DUE, held_at)
+            && self.contest_is_old.is_some_and(|is_old| is_old || self.is_alarming(held_at))
     }
 }
 
@@ -89,45 +112,48 @@ impl Alarm {
         self.has_scarce_side
     }
 
-    /// Whether it is time for a census, and one could come out differently from the last.
-    pub fn wants_census(&self, claims: &Claims, now: Now) -> bool {
-        now >= self.next_census && self.safe_at_version != Some(claims.version())
+    pub fn is_alarming(&self) -> bool {
+        self.is_alarming
     }
 
-    /// Takes in the tallies that were made afresh, which include all that were below three. Says whether they are alarming.
-    pub fn observe(&mut self, census: &Census, claims: &Claims, now: Now) -> bool {
-        let mut is_alarming = false;
-        self.has_scarce_side = false;
-        for (producer, watch) in self.watched.iter_mut().filter(|(_, watch)| !watch.below.is_empty()) {
-            if census.get(producer).is_none_or(|tally| tally.stretches.is_empty()) {
-                watch.below.clear();
+    pub fn is_any_scarce(&self) -> bool {
+        self.is_any_scarce
+    }
+
+    /// Takes in some tallies that were made afresh.
+    pub fn observe(&mut self, fresh: &Census, claims: &Claims, now: Now) {
+        for (&producer, tally) in fresh {
+            if tally.stretches.is_empty() && !self.watched.contains_key(&producer) {
+                continue;
             }
-        }
-        for (&producer, tally) in census.iter().filter(|(_, tally)| !tally.stretches.is_empty()) {
             let watch = self.watched.entry(producer).or_default();
-            let is_late = watch.observe(tally, now);
-            is_alarming |= is_late;
+            watch.observe(tally, now);
+            let is_scarce =
+                |(it, objects): (&super::Stretch, u64)| objects > 0 && it.is_listed && it.copies < COPIES;
+            let is_contest = !tally.contested.is_empty() && tally.distinct_objects().any(is_scarce);
             // What an archive had when we first heard it may have been scarce for weeks.
             let mut first_runs = claims.iter().flat_map(|(_, holder)| holder.first_list.runs(producer));
-            self.has_scarce_side |= !tally.contested.is_empty()
-                && watch.below.front().is_some_and(|(since, _)| now >= *since + RECEIPTS_DUE)
-                && tally
-                    .distinct_objects()
-                    .any(|(it, objects)| objects > 0 && it.is_listed && it.copies < COPIES)
-                && (is_late || first_runs.any(|run| tally.contested.overlaps(&run.positions())));
+            watch.contest_is_old =
+                is_contest.then(|| first_runs.any(|run| tally.contested.overlaps(&run.positions())));
         }
-        let is_safe = census.values().all(|tally| tally.below_three().next().is_none());
-        self.safe_at_version = is_safe.then_some(claims.version());
-        self.is_any_nowhere = census.values().flat_map(Tally::below_three).any(|it| it.copies == 0);
-        self.next_census = now + CENSUS;
-        is_alarming
+    }
+
+    pub fn forget(&mut self, producer: MachineId) {
+        self.watched.remove(&producer);
+    }
+
+    /// Sums up the tallies, all of which held at that time or were made later.
+    pub fn conclude(&mut self, held_at: Now) {
+        let scarce = || self.watched.values().filter(|watch| !watch.below.is_empty());
+        self.is_alarming = scarce().any(|watch| watch.is_alarming(held_at));
+        self.has_scarce_side = scarce().any(|watch| watch.has_scarce_side(held_at));
+        self.is_any_nowhere = scarce().any(|watch| watch.is_nowhere);
+        self.is_any_scarce = scarce().next().is_some();
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::super::Stretch;
     use super::*;
 

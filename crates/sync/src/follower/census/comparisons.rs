@@ -14,6 +14,7 @@ use rangemap::RangeSet;
 use super::twins::objects_at;
 use super::{Census, Lost, Snapshot};
 use crate::Now;
+use crate::chores::{Backlog, Slice};
 use crate::cx::Cx;
 use crate::follower::Claims;
 use crate::follower::forks::ForkLimits;
@@ -32,6 +33,8 @@ pub(crate) struct Comparisons {
     by_producer: BTreeMap<MachineId, Vec<Comparison>>,
     /// When to look at each producer's claims next.
     due: BTreeMap<MachineId, Now>,
+    /// Those whose time has come.
+    backlog: Backlog,
     /// The question that each archive has yet to answer.
     open: BTreeMap<MachineId, Question>,
 }
@@ -67,9 +70,29 @@ impl Comparisons {
         claims: &Claims,
         lost: &Lost,
         limits: &ForkLimits,
+        slice: &Slice,
+    ) -> Vec<(MachineId, Vec<Divergence>)> {
+        let (mut backlog, mut news) = (std::mem::take(&mut self.backlog), Vec::new());
+        backlog.extend(self.due.extract_if(.., |_, at| *at <= cx.now).map(|(producer, _)| producer));
+        slice.work_off(&mut backlog, |lot| news.extend(self.compare(cx, claims, lost, limits, lot)));
+        self.backlog = backlog;
+        news
+    }
+
+    pub fn is_under_way(&self) -> bool {
+        !self.backlog.is_empty()
+    }
+
+    fn compare(
+        &mut self,
+        cx: &mut Cx,
+        claims: &Claims,
+        lost: &Lost,
+        limits: &ForkLimits,
+        producers: Vec<MachineId>,
     ) -> Vec<(MachineId, Vec<Divergence>)> {
         let (now, mut news) = (cx.now, Vec::new());
-        for (producer, _) in Vec::from_iter(self.due.extract_if(.., |_, at| *at <= now)) {
+        for producer in producers {
             // Archives differ for good in which of a thief's forks they have.
             let pairs = if limits.contains(producer) {
                 Vec::new()

@@ -41,12 +41,14 @@ impl Lost {
     }
 
     /// Remembers what a census has counted, in case it is lost before it is listed.
-    pub fn observe(&mut self, cx: &mut Cx, census: &Census, is_alarming: bool) {
+    pub fn observe(&mut self, cx: &mut Cx, census: &Census) {
         self.unlisted.observe(census);
         self.unlisted.forget_listed(cx, census);
-        if is_alarming {
-            self.unlisted.save(cx);
-        }
+    }
+
+    /// Saves that.
+    pub fn save_unlisted(&self, cx: &mut Cx) {
+        self.unlisted.save(cx);
     }
 
     /// Saves what a lazy laptop would otherwise forget along with the claims.

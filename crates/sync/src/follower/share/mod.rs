@@ -26,6 +26,7 @@ use self::reports::{Reports, Unfit, too_large};
 use self::stretches::{Claim, Stretch};
 use super::need::Ours;
 use super::{Claims, producers};
+use crate::chores::{Backlog, Slice};
 use crate::cx::Cx;
 use crate::limits::{COPIES, RUNS_PER_PRODUCER, SAME_OUTBOX};
 use crate::news::News;
@@ -35,7 +36,7 @@ use crate::{Now, Shares};
 
 const KEPT_FILE: &str = "kept";
 
-/// The pause between reviews. It grows with the producers that the last one looked at, since it holds up every connection.
+/// The pause after a review. It grows with the producers that were looked at.
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
 const REVIEW_PAUSE_PER_PRODUCER: Duration = Duration::from_micros(200);
 /// The same while an upload is arriving. In a storm thousands have news, and nearly all only lack copies that their keepers fetch anyway.
@@ -61,6 +62,9 @@ pub(crate) struct Share {
     next_review: Now,
     /// The version of the claims at the last, or 0 if every producer has yet to be looked at.
     reviewed_version: u64,
+    /// The producers that the present review has yet to look at, and how many it began with.
+    backlog: Backlog,
+    due: usize,
 }
 
 /// Whether this node is an archive that is not meant to have everything.
@@ -152,60 +156,87 @@ impl Share {
         (!cx.shares.is_of(copies, &archives)).then(|| Shares::new(copies, archives))
     }
 
-    /// Works out afresh what this archive wants, if that is due. Gives the producers of which it now wants something else.
-    pub fn review(&mut self, cx: &mut Cx, claims: &Claims, makes_way: bool) -> Option<Vec<MachineId>> {
-        let has_heard_all = || claims.iter().all(|(_, it)| it.is_live || it.is_dark(cx.now));
-        if cx.role != Role::Archive || cx.now < self.next_review || self.reviews == 0 && !has_heard_all() {
-            return None;
-        }
-        // With no other archive's list, all history would pass for new.
-        if !cx.has_quorum || claims.live() < cx.roster.archives().len().min(COPIES - 1) {
-            return None;
-        }
-        let mut due = Vec::new();
-        if is_partial(cx) {
-            due = self.due_for_review(cx, claims);
-        } else {
-            (self.old, self.repairs, self.wanted) = Default::default();
-        }
-        let pause = if makes_way { REVIEW_PAUSE_AMONG_UPLOADS } else { REVIEW_PAUSE_PER_PRODUCER };
-        self.next_review = cx.now + REVIEW_EVERY + pause * saturating_u32(due.len());
-        self.reviews += 1;
-        self.reviewed_version = if is_partial(cx) { claims.version() } else { 0 };
+    pub fn is_under_way(&self) -> bool {
+        !self.backlog.is_empty()
+    }
 
-        let (too_large, mut unfit, mut changed) =
-            (too_large(cx), self.reports.unfit_by_producer(), Vec::new());
-        for producer in due {
-            let mut wanted = self.choose(cx, claims, producer, &unfit.remove(&producer).unwrap_or_default());
-            too_large
-                .get(&producer)
-                .into_iter()
-                .flat_map(RangeSet::iter)
-                .for_each(|it| wanted.remove(it.clone()));
-            if wanted.is_empty() {
-                self.wanted.remove(&producer);
-            } else if self.wanted.get(&producer) != Some(&wanted) {
-                self.wanted.insert(producer, wanted);
-                changed.push(producer);
+    /// Works out afresh what this archive wants, if that is due. Gives the producers of which it now wants something else.
+    pub fn review(
+        &mut self,
+        cx: &mut Cx,
+        claims: &Claims,
+        makes_way: bool,
+        slice: &Slice,
+    ) -> Option<Vec<MachineId>> {
+        if !self.may_review(cx, claims) {
+            if self.is_under_way() {
+                (self.backlog, self.reviewed_version) = Default::default();
             }
+            return None;
         }
+        if !is_partial(cx) {
+            (self.old, self.repairs, self.wanted) = Default::default();
+            (self.backlog, self.due, self.reviewed_version) = Default::default();
+        } else if !self.is_under_way() {
+            let due = self.due_for_review(cx, claims);
+            (self.due, self.reviewed_version) = (due.len(), claims.version());
+            self.backlog.extend(due);
+        }
+        let (too_large, mut unfit) = (too_large(cx), self.reports.unfit_by_producer());
+        let (mut backlog, mut changed) = (std::mem::take(&mut self.backlog), Vec::new());
+        slice.work_off(&mut backlog, |lot| {
+            for producer in lot {
+                let mut wanted =
+                    self.choose(cx, claims, producer, &unfit.remove(&producer).unwrap_or_default());
+                too_large
+                    .get(&producer)
+                    .into_iter()
+                    .flat_map(RangeSet::iter)
+                    .for_each(|it| wanted.remove(it.clone()));
+                if wanted.is_empty() {
+                    self.wanted.remove(&producer);
+                } else if self.wanted.get(&producer) != Some(&wanted) {
+                    self.wanted.insert(producer, wanted);
+                    changed.push(producer);
+                }
+            }
+        });
+        self.backlog = backlog;
         if !cx.store.is_within_quota(0) {
             (self.wanted, changed) = Default::default();
         }
-        cx.save_state_if_changed(KEPT_FILE, &self.old);
+        if !self.is_under_way() {
+            let pause = if makes_way { REVIEW_PAUSE_AMONG_UPLOADS } else { REVIEW_PAUSE_PER_PRODUCER };
+            self.next_review = cx.now + REVIEW_EVERY + pause * saturating_u32(self.due);
+            self.reviews += 1;
+            cx.save_state_if_changed(KEPT_FILE, &self.old);
+        }
         Some(changed)
     }
 
-    /// The producers whose claims have changed, and those that are in danger or that we repair. What else can change a plan
-    /// takes minutes or days, and so can wait for the producer's turn.
+    fn may_review(&self, cx: &Cx, claims: &Claims) -> bool {
+        let has_heard_all = || claims.iter().all(|(_, it)| it.is_live || it.is_dark(cx.now));
+        cx.role == Role::Archive
+            && (self.is_under_way() || cx.now >= self.next_review && (self.reviews > 0 || has_heard_all()))
+            && cx.has_quorum
+            // With no other archive's list, all history would pass for new.
+            && claims.live() >= cx.roster.archives().len().min(COPIES - 1)
+    }
+
+    /// The producers whose claims have changed, those that we repair, and those that are in danger, unless they are too many.
+    /// What else can change a plan takes minutes or days, and so can wait for the producer's turn.
     fn due_for_review(&self, cx: &Cx, claims: &Claims) -> Vec<MachineId> {
         let turns = producers(cx.roster).count().div_ceil(REVIEWED_IN_TURN) as u64;
+        let are_few = self.repairs.values().filter(|it| it.is_in_danger()).count() <= REVIEWED_IN_TURN;
         let is_due = |&(place, producer): &(u64, MachineId)| {
             self.reviewed_version == 0
                 || place % turns == self.reviews % turns
                 || claims.may_have_changed(producer, self.reviewed_version)
                     && claims.claimers_of(producer).next().is_some()
-                || self.repairs.get(&producer).is_some_and(Repair::is_pressing)
+                || self
+                    .repairs
+                    .get(&producer)
+                    .is_some_and(|it| it.falls_to_us() || are_few && it.is_in_danger())
         };
         (0..).zip(producers(cx.roster)).filter(is_due).map(|(_, producer)| producer).collect()
     }

@@ -59,9 +59,12 @@ impl Repair {
         self.turn.iter().flat_map(|it| self.ours.gaps(it)).any(|new| anyway.gaps(&new).next().is_some())
     }
 
-    /// Whether seconds matter: some of it is in danger, or falls to us.
-    pub fn is_pressing(&self) -> bool {
-        !self.danger.watched.is_empty() || !self.turn.is_empty()
+    pub fn is_in_danger(&self) -> bool {
+        !self.danger.watched.is_empty()
+    }
+
+    pub fn falls_to_us(&self) -> bool {
+        !self.turn.is_empty()
     }
 }
 
