@@ -7,9 +7,11 @@ use std::path::{Component, Path, PathBuf};
 
 use blindmesh_platform::files::{Stat, path_from_bytes};
 use blindmesh_seal::{Label, escape_name, unescape_name};
-use minicbor::{Decode, Encode};
+use minicbor::encode::{self, Write};
+use minicbor::{Decode, Decoder, Encode, Encoder, decode};
 
 use super::cards::{Folder, Place};
+use super::identity::Identity;
 use super::roots::Root;
 use super::source::Source;
 use super::trouble::Trouble;
@@ -22,21 +24,47 @@ const UNFINISHED: [&str; 4] = [".tmp", ".part", ".partial", "~"];
 const BATCH: usize = 64;
 
 /// Differs whenever a file may have changed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Stamp {
-    #[n(0)]
-    pub inode: u64,
-    #[n(1)]
+    pub file: Identity,
     pub len: u64,
     /// The kernel's time of the last change, which unlike the modification time no program can set back.
-    #[n(2)]
     changed: (i64, i64),
     /// The modification time, which a faithful copy keeps. The first release did not record it.
+    written: Option<(i64, i64)>,
+}
+
+/// A stamp as a cursor's slot has it.
+#[derive(Encode, Decode)]
+struct StoredStamp {
+    #[n(0)]
+    inode: u64,
+    #[n(1)]
+    len: u64,
+    #[n(2)]
+    changed: (i64, i64),
     #[n(3)]
     written: Option<(i64, i64)>,
-    /// The low bits of when it was made, in nanoseconds.
     #[n(4)]
     born: Option<u32>,
+}
+
+impl<C> Encode<C> for Stamp {
+    fn encode<W: Write>(
+        &self,
+        encoder: &mut Encoder<W>,
+        context: &mut C,
+    ) -> Result<(), encode::Error<W::Error>> {
+        let (&Self { len, changed, written, .. }, (inode, born)) = (self, self.file.to_store());
+        StoredStamp { inode, len, changed, written, born }.encode(encoder, context)
+    }
+}
+
+impl<C> Decode<'_, C> for Stamp {
+    fn decode(decoder: &mut Decoder, context: &mut C) -> Result<Self, decode::Error> {
+        let StoredStamp { inode, len, changed, written, born } = StoredStamp::decode(decoder, context)?;
+        Ok(Self { file: Identity::stored(inode, born), len, changed, written })
+    }
 }
 
 impl Stamp {
@@ -53,10 +81,8 @@ impl Stamp {
         file.stat().map(Self::from_stat)
     }
 
-    #[expect(clippy::cast_possible_truncation, reason = "it is only compared")]
-    pub fn from_stat(Stat { id, len, changed, written, born, .. }: Stat) -> Self {
-        let born = born.map(|(seconds, ns)| seconds.wrapping_mul(1_000_000_000).wrapping_add(ns) as u32);
-        Self { inode: id.inode, len, changed, written: Some(written), born }
+    pub fn from_stat(stat: Stat) -> Self {
+        Self { file: Identity::of(stat), len: stat.len, changed: stat.changed, written: Some(stat.written) }
     }
 
     /// That of a database, which also changes whenever its write-ahead log does.
@@ -73,22 +99,17 @@ impl Stamp {
 
     /// The same, once its inode holds another file's bytes.
     pub fn of_no_file(self) -> Self {
-        Self { inode: u64::MAX, born: None, ..self }
+        Self { file: Identity::NONE, ..self }
     }
 
-    /// A deleted file's number is soon given to another, but not with its time of birth.
+    /// See [`Identity::may_be`].
     pub fn is_of_the_same_file(self, other: Self) -> bool {
-        self.inode == other.inode && self.born.zip(other.born).is_none_or(|(one, other)| one == other)
+        self.file.may_be(other.file)
     }
 
-    /// That is all that shows a file to be the same on a FAT card that has been mounted again.
-    pub fn was_born_with(self, other: Self) -> bool {
-        self.born.is_some() && self.born == other.born
-    }
-
-    /// Whether they are of the same file, and false where the file system leaves any doubt.
+    /// See [`Identity::is_surely`].
     pub fn is_surely_of_the_same_file(self, other: Self) -> bool {
-        self.inode == other.inode && self.was_born_with(other)
+        self.file.is_surely(other.file)
     }
 
     /// When it last changed, by the gateway's clock. That is only good for putting files in a rough order.
@@ -111,11 +132,6 @@ impl Stamp {
     #[expect(clippy::cast_possible_truncation, reason = "it is only a hint")]
     pub fn short_digest(self) -> u16 {
         self.digest() as u16
-    }
-
-    #[expect(clippy::cast_possible_truncation, reason = "it is only a hint")]
-    pub fn short_inode(self) -> u32 {
-        self.inode as u32
     }
 
     /// The modification time, in nanoseconds since 1970. One that no label can hold becomes the nearest, which readers doubt.

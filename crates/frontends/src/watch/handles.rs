@@ -25,6 +25,8 @@ pub struct Handle {
     /// The last that it had in the folder.
     pub name: String,
     pub stamp: Stamp,
+    /// Its length when a look first found it open with anything in it.
+    first_len: u64,
 }
 
 impl Handles {
@@ -34,6 +36,17 @@ impl Handles {
 
     pub fn iter(&self) -> impl Iterator<Item = (u64, &Handle)> {
         self.0.iter().map(|(&number, handle)| (number, handle))
+    }
+
+    /// Whether this number's file is open, and is the one with this stamp. Its inode cannot have been given to another.
+    pub fn has_file(&self, number: u64, stamp: Stamp) -> bool {
+        self.0.get(&number).is_some_and(|it| it.stamp.is_of_the_same_file(stamp))
+    }
+
+    /// Whether it is open, has been added to in place, and is another than the one with this stamp.
+    pub fn has_grown_apart_from(&self, number: u64, stamp: Stamp) -> bool {
+        let has_grown = |it: &Handle| (1..it.stamp.len).contains(&it.first_len);
+        self.0.get(&number).is_some_and(has_grown) && !self.has_file(number, stamp)
     }
 
     /// Notes that a file has been seen under this name, before its cursor can follow.
@@ -74,6 +87,7 @@ impl Handles {
             Some(kept) if found.departed.is_some() => kept.name.clone(),
             _ => name.to_owned(),
         };
+        let first_len = kept.as_ref().map(|it| it.first_len).filter(|&len| len > 0).unwrap_or(stamp.len);
         let open = || {
             let place = folder.place(&name);
             let may_keep = self.make_room(stamp) && place.run(open_files_hinder_none).unwrap_or(false);
@@ -82,7 +96,7 @@ impl Handles {
             is_it.then_some(file)
         };
         if let Some(file) = kept.map(|it| it.file).or_else(|| found.departed.clone()).or_else(open) {
-            self.0.insert(number, Handle { file, name, stamp });
+            self.0.insert(number, Handle { file, name, stamp, first_len });
         }
     }
 

@@ -23,6 +23,7 @@ mod found;
 pub mod fuzz;
 mod gathering;
 mod handles;
+mod identity;
 mod losses;
 mod matching;
 mod missed;

@@ -2,7 +2,7 @@
 //!
 //! They lie beside it, wherever that now is. If it has been parted from them, what the last look saw of them still counts.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashSet};
 use std::fs::File;
 use std::io;
 
@@ -28,8 +28,8 @@ pub struct SideFiles {
     strays: Vec<String>,
     /// Those that have no database beside them.
     stray_journals: Vec<HotJournal>,
-    /// The databases that are kept open, by their inodes.
-    seen: HashMap<u64, Seen>,
+    /// The databases that are kept open.
+    seen: Vec<Seen>,
 }
 
 /// A database, as a look last found it together with its side files.
@@ -137,8 +137,9 @@ impl SideFiles {
                     there.is_ok_and(|it| it.is_of_the_same_file(own))
                 })
         };
-        before.retain(|_, seen| !is_anothers(seen));
-        self.seen.extend(handles.iter().filter_map(|(_, it)| before.remove_entry(&it.stamp.inode)));
+        let is_open = |seen: &Seen| handles.iter().any(|(_, it)| it.stamp.is_of_the_same_file(seen.stamp));
+        before.retain(|seen| is_open(seen) && !is_anothers(seen));
+        self.seen = before;
         for (name, found) in found.iter().filter(|(_, it)| it.is_database && it.departed.is_none()) {
             // One that cannot be read now stays as it was last seen.
             let _ = found.number.and_then(|it| handles.get(it)).map(|file| self.note_one(folder, name, file));
@@ -148,7 +149,7 @@ impl SideFiles {
     fn note_one(&mut self, folder: &Folder, name: &str, file: &Source) -> io::Result<()> {
         let sides = Sides::beside(folder.place(name));
         let stamp = Stamp::of(file)?;
-        let has_room = self.seen.values().filter(|it| it.wal.is_some() && it.name != name).count() < MAX_KEPT;
+        let has_room = self.seen.iter().filter(|it| it.wal.is_some() && it.name != name).count() < MAX_KEPT;
         let (wal, is_torn) = (sides.open(WAL)?, database::is_torn(file, &sides)?);
         let parted = self.of(folder, Some(name), file)?;
         let needs_the_old = match parted.parted_wal.filter(|_| wal.is_none()) {
@@ -157,14 +158,15 @@ impl SideFiles {
         };
         if !needs_the_old && sides.are_beside(stamp)? {
             let wal = wal.filter(|_| has_room);
-            self.seen.insert(stamp.inode, Seen { name: name.to_owned(), stamp, wal, is_torn });
+            self.seen.retain(|it| !it.stamp.is_of_the_same_file(stamp));
+            self.seen.push(Seen { name: name.to_owned(), stamp, wal, is_torn });
         }
         Ok(())
     }
 
     fn moved(&self, listed_as: Option<&str>, stamp: Stamp) -> Option<&Seen> {
-        let seen = self.seen.get(&stamp.inode)?;
-        (seen.stamp.is_of_the_same_file(stamp) && listed_as != Some(&seen.name)).then_some(seen)
+        let seen = self.seen.iter().find(|it| it.stamp.is_of_the_same_file(stamp))?;
+        (listed_as != Some(&seen.name)).then_some(seen)
     }
 }
 

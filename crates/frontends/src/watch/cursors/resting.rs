@@ -15,6 +15,7 @@ use super::shelf::{Bits, Shelf};
 use super::{Cursor, Cursors, NameHash, SLOT_BYTES, Slot, read_slot};
 use crate::watch::files::Stamp;
 use crate::watch::found::Stillness;
+use crate::watch::identity::Hint;
 
 /// How many more cursors are kept than the folder has ever had files.
 const MAX_GONE: usize = 4096;
@@ -42,8 +43,7 @@ pub struct Rest {
     pub(super) number: u64,
     pub(super) slot: u32,
     unsent_until: Option<NonZero<u64>>,
-    /// The end of its file's inode number.
-    pub inode: u32,
+    pub file: Hint,
     stamp_digest: u16,
     /// The end of the length of what is saved.
     len: u32,
@@ -71,7 +71,7 @@ impl Rest {
             number,
             slot,
             unsent_until: cursor.unsent_end().and_then(NonZero::new),
-            inode: cursor.stamp.short_inode(),
+            file: cursor.stamp.file.hint(),
             stamp_digest: cursor.stamp.short_digest(),
             len: short_len(cursor),
             stillness,
@@ -89,7 +89,7 @@ impl Rest {
     }
 
     pub(super) fn encode(&self, epoch: Instant) -> [u8; REST_BYTES] {
-        let halves = u64::from(self.gone.map_or(0, NonZero::get)) << 32 | u64::from(self.inode);
+        let halves = u64::from(self.gone.map_or(0, NonZero::get)) << 32 | u64::from(self.file.0);
         let hints = u64::from(self.len) << 32 | u64::from(self.stamp_digest);
         let own = [self.key, self.number, self.unsent_until().unwrap_or(0), halves, hints];
         let words = own.into_iter().chain(self.stillness.map_or([0; 4], |it| it.to_words(epoch)));
@@ -107,7 +107,7 @@ impl Rest {
             number,
             slot,
             unsent_until: NonZero::new(unsent_until),
-            inode: halves as u32,
+            file: Hint(halves as u32),
             stamp_digest: hints as u16,
             len: (hints >> 32) as u32,
             stillness: Stillness::from_words(stillness, epoch),
@@ -132,9 +132,19 @@ impl Resting {
         self.shelf.find(number, |rest| rest.number == number).map(|rest| rest.key)
     }
 
-    /// Whether the file of one of them may have this inode.
-    pub fn may_have(&self, stamp: Stamp) -> bool {
-        self.shelf.among(&self.shelf.live.without(&self.gone)).any(|rest| rest.inode == stamp.short_inode())
+    /// Whether one of them is that of the file with this stamp. A slot names no card, so it takes a birth or equal times.
+    pub fn has_file(&self, stamp: Stamp) -> bool {
+        let is_its_own = |rest: Rest| match read_slot(&self.shelf.slots_file, rest.slot.into()) {
+            Ok(Some(Slot::Cursor(_, it))) => {
+                it.stamp.is_surely_of_the_same_file(stamp)
+                    || it.stamp.is_of_the_same_file(stamp)
+                        && it.stamp.len == stamp.len
+                        && !stamp.was_written_since(it.stamp)
+            }
+            _ => false,
+        };
+        let present = self.shelf.live.without(&self.gone);
+        self.shelf.among(&present).filter(|rest| rest.file == stamp.file.hint()).any(is_its_own)
     }
 
     /// How many of their files have a last row that has not ended.

@@ -81,8 +81,16 @@ impl Scan<'_> {
             && stamp.len > cursor.stamp.len
             && !stamp.is_of_the_same_file(cursor.stamp)
             && !self.presence.is_in_sight(self.folder, name);
+        // A logger that adds to its file in place does not bring the same undated rows back in another.
+        let is_begun_again = cursor.may_recur()
+            && (stamp.len > cursor.stamp.len || stamp.was_written_since(cursor.stamp))
+            && self.handles.has_grown_apart_from(number, stamp)
+            && self.presence.is_in_sight(self.folder, name);
         let is_a_database = cursor.snapshot_len.is_some();
-        if is_made_again && !is_a_database || may_be_another_log || !cursor.can_go_on() && !is_as_gzipped {
+        if (is_made_again || is_begun_again && !cursor.is_arriving) && !is_a_database
+            || may_be_another_log
+            || !cursor.can_go_on() && !is_as_gzipped
+        {
             return Ok(false);
         }
         (found.has_rows, found.is_database) = (cursor.rows().is_some(), cursor.snapshot_len.is_some());
@@ -102,7 +110,7 @@ impl Scan<'_> {
         if found.is_database
             && (self.sides.has_strays() || is_as_before_its_wal)
             && !self.sides.wals.contains(name)
-            && (stamp.is_of_the_same_file(cursor.stamp) || stamp.was_born_with(cursor.stamp))
+            && (stamp.is_of_the_same_file(cursor.stamp) || stamp.file.was_born_with(cursor.stamp.file))
             && stamp.written_ns() < cursor.stamp.written_ns()
         {
             return Ok(true);
@@ -120,6 +128,8 @@ impl Scan<'_> {
         let is_new = cursor.is_arriving && cursor.outline.is_none() && cursor.unended.is_none();
         let is_as_it_was = cursor.stamp == stamp && !is_new && !cursor.is_gone && !cursor.is_overwritten;
         if is_as_it_was && !needs_a_snapshot && !found.is_due(cursor.is_unchecked) {
+            // One that was read from its slot does not know its card.
+            self.cursors.update(number, |it| it.stamp = stamp);
             found.to_save = if cursor.snapshot_len.is_some() { ToSave::Nothing } else { ToSave::Bytes };
             return Ok(true);
         }
@@ -151,7 +161,7 @@ impl Scan<'_> {
         if is_made_again {
             return Ok(false);
         }
-        let has_grown = stamp.inode == cursor.stamp.inode && stamp.len > cursor.stamp.len;
+        let has_grown = stamp.is_of_the_same_file(cursor.stamp) && stamp.len > cursor.stamp.len;
         let is_whole = !has_grown || cursor.is_gone || snapshot_len.is_some() || found.is_worth_comparing();
         // Many a format rewrites its header as it grows.
         let opening = cursor.outline.and_then(Outline::opening).filter(|it| !is_whole && it.end > 0);
@@ -333,7 +343,7 @@ impl Cursor {
     /// each file the same time. No such time has a fraction of a second.
     pub(super) fn may_have_a_stuck_time(&self, file: &Source, stamp: Stamp) -> io::Result<bool> {
         let is_round = stamp.written_ns().is_some_and(|it| it % 1_000_000_000 == 0);
-        if !is_round || stamp.was_born_with(self.stamp) || stamp.changed() == self.stamp.changed() {
+        if !is_round || stamp.file.was_born_with(self.stamp.file) || stamp.changed() == self.stamp.changed() {
             return Ok(false);
         }
         let shape = Shape::of(file, stamp.len)?;

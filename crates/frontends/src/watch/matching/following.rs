@@ -136,7 +136,10 @@ impl Matcher {
             || cursor.has_grown && !cursor.is_gone && scan.presence.is_in_sight(scan.folder, name);
         // Two gauges' tables can have the same dated rows, and nothing is copied from a file that has gone.
         let was_seen_gone = cursor.is_gone && cursor.name.is_some() && !cursor.has_grown;
+        // Nor is a copy older than the last row of its log.
+        let is_older = !found.stamp.is_no_older_than(cursor.stamp) && !scan.may_be_at(number, cursor, found);
         cursor.was_put_aside
+            || is_older && !cursor.fits_any_log() && !self.replaced.contains(&number)
             || (cursor.may_recur() || was_seen_gone) && !cursor.fits_any_log() && !has_other_signs
     }
 
@@ -373,7 +376,8 @@ impl Scan<'_> {
 
     /// An inode cannot be given to another file while it is open.
     fn is_surely_at(&self, number: u64, cursor: &Cursor, found: &Found) -> bool {
-        let is_open = self.handles.get(number).is_some() && found.stamp.is_of_the_same_file(cursor.stamp);
+        let is_open =
+            self.handles.has_file(number, found.stamp) && found.stamp.is_of_the_same_file(cursor.stamp);
         is_open || found.stamp.is_surely_of_the_same_file(cursor.stamp)
     }
 

@@ -16,7 +16,7 @@ mod labels;
 mod merging;
 mod remnants;
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::io;
 use std::path::Path;
 use std::time::Instant;
@@ -34,6 +34,7 @@ use super::cursors::{Cursor, Cursors, Merge, NameHash, Origin, hash_name};
 use super::files::Stamp;
 use super::found::{Found, ToSave};
 use super::handles::Handles;
+use super::identity::Identities;
 use super::missed::Missed;
 use super::outline::Outline;
 use super::piece::MAX_PART_BYTES;
@@ -152,18 +153,42 @@ impl Matcher {
             }
         }
         self.replaced = strangers.iter().filter_map(|it| Some(it.former.as_ref()?.0)).collect();
-        // Of two links to one file, the one that had a cursor is to have the next.
         strangers.sort_by_key(|it| it.former.is_none());
         self.twins.clear();
         // A file that has moved is displaced by nothing, so all moves are found before any name is taken.
         let moves = Vec::from_iter(strangers.iter().map(|it| self.find_move(scan, it)));
         self.follow_into_copies(scan, &mut kept);
-        let mut inodes = HashSet::from_iter(kept.iter().map(|(_, found)| found.stamp.inode));
-        for (mut stranger, moved) in strangers.into_iter().zip(moves) {
-            let placed = moved.and_then(|moved| self.place(scan, &mut stranger, moved, &inodes));
+        let mut placed_files = Identities::from_iter(kept.iter().map(|(_, found)| found.stamp.file));
+        let mut strangers = Vec::from_iter(strangers.into_iter().zip(moves));
+        self.put_lasting_links_first(&mut strangers);
+        for (mut stranger, moved) in strangers {
+            let placed = moved.and_then(|moved| self.place(scan, &mut stranger, moved, &placed_files));
             scan.trouble.attempt(stranger.name, placed);
-            inodes.extend(stranger.found.number.map(|_| stranger.found.stamp.inode));
+            placed_files.extend(stranger.found.number.map(|_| stranger.found.stamp.file));
         }
+    }
+
+    /// A log is saved under the first of its new names. That is one which would otherwise read as an earlier file, or else
+    /// the one with the most digits: a pattern finds `level-11.csv` among the other days, and `current.csv` will move on.
+    fn put_lasting_links_first<T>(&self, strangers: &mut [(Stranger, T)]) {
+        let rank = |it: &Stranger| {
+            let own_name = it.name.rsplit('/').next().unwrap_or_default();
+            (self.displaced_by(it).is_some(), own_name.bytes().filter(u8::is_ascii_digit).count())
+        };
+        let mut firsts = HashMap::new();
+        for at in 0..strangers.len() {
+            let file = strangers[at].0.found.stamp.file;
+            let first = *firsts.entry(file).or_insert(at);
+            let (own, other) = (&strangers[at].0, &strangers[first].0);
+            if other.found.stamp.file.may_be(file) && rank(own) > rank(other) {
+                strangers.swap(first, at);
+            }
+        }
+    }
+
+    /// The file that had a stranger's name, unless that has moved to another.
+    fn displaced_by<'a>(&self, stranger: &'a Stranger) -> Option<&'a (u64, Box<Cursor>)> {
+        stranger.former.as_ref().filter(|(number, _)| self.unclaimed.contains(number))
     }
 
     fn claim(&mut self, number: Option<u64>, found: &mut Found) {
@@ -182,20 +207,20 @@ impl Matcher {
         Some(found)
     }
 
-    /// Gives a stranger its name, and the cursor that has `moved` or else a new one. `inodes` have cursors already.
+    /// Gives a stranger its name, and the cursor that has `moved` or else a new one. `placed_files` have cursors already.
     fn place(
         &mut self,
         scan: &mut Scan,
         stranger: &mut Stranger,
         moved: Option<Move>,
-        inodes: &HashSet<u64>,
+        placed_files: &Identities,
     ) -> io::Result<()> {
         let (name, stamp) = (stranger.name, stranger.found.stamp);
         let file = scan.open(name, stranger.found)?;
-        let is_known = || inodes.contains(&stamp.inode) || scan.cursors.resting.may_have(stamp);
+        let is_known = || placed_files.may_have(stamp.file) || scan.cursors.resting.has_file(stamp);
         let is_a_link = moved.is_none() && file.stat()?.links > 1 && is_known();
         // A log would have each row twice. But a name that has been saved must not go on reading as an earlier file.
-        if is_a_link && stranger.former.is_none() && scan.may_be_a_log(name, &file, stamp)? {
+        if is_a_link && self.displaced_by(stranger).is_none() && scan.may_be_a_log(name, &file, stamp)? {
             stranger.found.note_progress();
             return Ok(());
         }

@@ -426,3 +426,44 @@ fn a_file_that_is_renamed_away_and_back_claims_its_name_again_and_one_that_is_gi
         assert_eq!((logger.rest(), logger.saved.len()), (0, parts));
     }
 }
+
+#[test]
+fn a_log_that_comes_with_two_links_is_saved_under_the_dated_one() {
+    let mut logger = Logger::new();
+    for (name, day) in [("level-10.csv", 0), ("level-11.csv", 10)] {
+        logger.write(name, readings(day..day + 1));
+        fs::hard_link(logger.path(name), logger.path("link.tmp")).unwrap();
+        logger.rename("link.tmp", "current.csv");
+        logger.log(name, &["", &readings(day + 1..day + 2), &readings(day + 2..day + 3)]);
+    }
+    logger.assert_lists(&[("level-10.csv", &readings(0..3)), ("level-11.csv", &readings(10..13))]);
+}
+
+#[test]
+fn an_undated_log_that_takes_the_place_of_one_that_grew_is_another_though_it_begins_alike() {
+    let (mut logger, dry) = (Logger::new(), "09:00,0.0\n10:00,0.0\n11:00,0.0\n");
+    logger.log("rain.csv", &[&dry[..10], &dry[10..20]]);
+    logger.replace("rain.csv", dry);
+    logger.rest();
+    logger.assert_lists(&[("rain.csv~", &dry[..20]), ("rain.csv", dry)]);
+}
+
+#[test]
+fn an_undated_log_that_is_always_added_to_in_a_new_copy_is_one_file() {
+    let (mut logger, dry) = (Logger::new(), "09:00,0.0\n10:00,0.0\n11:00,0.0\n12:00,0.0\n");
+    for len in [10, 20, 30, 40] {
+        logger.replace("rain.csv", &dry[..len]);
+        logger.rest();
+    }
+    logger.assert_lists(&[("rain.csv", dry)]);
+}
+
+#[test]
+fn a_deleted_log_has_not_moved_to_an_equal_table_that_is_older_than_its_last_row() {
+    let mut logger = Logger::new();
+    logger.log("north.csv", &[&readings(0..5), &readings(5..10)]);
+    logger.write_at("south.csv", &readings(0..10), SystemTime::now() - HOUR);
+    logger.remove("north.csv");
+    logger.rest();
+    logger.assert_lists(&[("north.csv", &readings(0..10)), ("south.csv", &readings(0..10))]);
+}

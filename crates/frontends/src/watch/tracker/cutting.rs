@@ -257,7 +257,7 @@ impl Tracker {
         let outline =
             if is_rows { Outline::of_rows(&file, end.min(used)) } else { Outline::of_bytes(&file, used) }?;
         let now = Stamp::of(&file)?;
-        let has_only_grown = only_grows && now.inode == found.stamp.inode && now.len >= len;
+        let has_only_grown = only_grows && now.is_of_the_same_file(found.stamp) && now.len >= len;
         let Some(to) = to.filter(|_| now == found.stamp || has_only_grown) else { return Ok(None) };
         let is_on_allowance = !only_grows && !found.holds_still();
         if is_on_allowance {

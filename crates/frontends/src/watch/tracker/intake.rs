@@ -12,6 +12,7 @@ use crate::watch::cursors::resting::{Key, key_of};
 use crate::watch::cursors::{Cursor, hash_name};
 use crate::watch::files::{self, Listed, Stamp};
 use crate::watch::found::Found;
+use crate::watch::identity::Identities;
 use crate::watch::roots::Root;
 
 /// One listing, as it goes.
@@ -20,7 +21,7 @@ struct Intake<'a> {
     before: &'a mut BTreeMap<String, Found>,
     /// Of the cursors that are awake. Their files must be attended to, or would be taken to have gone.
     names: HashSet<Key>,
-    inodes: HashSet<u64>,
+    files: Identities,
     /// The other files that want a turn, as far as there is room. The most urgent is last, then one that a `sync` waits for,
     /// and then the one written last.
     queue: BTreeMap<(Urgency, bool, Option<u64>, String), Stamp>,
@@ -72,12 +73,12 @@ impl Tracker {
     ) -> Listed {
         let present = || self.cursors.iter().filter(|(_, cursor)| !cursor.is_gone || cursor.name.is_none());
         let names = present().filter_map(|(_, cursor)| cursor.name.map(key_of)).collect();
-        let inodes = present().map(|(_, cursor)| cursor.stamp.inode).collect();
+        let files = present().map(|(_, cursor)| cursor.stamp.file).collect();
         let mut intake = Intake {
             now,
             before,
             names,
-            inodes,
+            files,
             queue: BTreeMap::new(),
             sweep: std::mem::take(&mut self.sweep),
         };
@@ -104,7 +105,7 @@ impl Tracker {
             self.doubt_stamps();
         }
         self.left_unsaved.clear();
-        self.wake_missing(self.has_deferred || listed.has_failed, &intake.inodes);
+        self.wake_missing(self.has_deferred || listed.has_failed, &intake.files);
         listed
     }
 
@@ -168,7 +169,7 @@ impl Tracker {
         let mut urgency = Urgency::New;
         if let Some(rest) = self.cursors.resting.get(key) {
             // Another file may have its name and be left for later, while its own is taken up under a new one.
-            self.cursors.resting.set_listed(&rest, rest.inode == stamp.short_inode());
+            self.cursors.resting.set_listed(&rest, rest.file == stamp.file.hint());
             urgency = if rest.is_likely_of(stamp) { Urgency::Unchanged } else { Urgency::Changed };
             let (stillness, unsent_until) = (rest.stillness, rest.unsent_until());
             let recalled = stillness.and_then(|it| it.recall(stamp, now, self.options.finished_after));
@@ -184,7 +185,7 @@ impl Tracker {
                 }
             }
         }
-        if is_awake || intake.inodes.contains(&stamp.inode) {
+        if is_awake || intake.files.may_have(stamp.file) {
             return self.take_up(name.to_owned(), stamp, before, now);
         }
         let is_awaited = intake.sweep.has(key);
@@ -219,19 +220,19 @@ impl Tracker {
 
     /// Wakes the cursors whose names have gone: those that a file of this scan may have, and others as there is room.
     ///
-    /// A file whose inode is `known` has a cursor already. One that had gone by then can have had that inode only by chance.
-    fn wake_missing(&mut self, is_partial: bool, known: &HashSet<u64>) {
+    /// A file that is `known` has a cursor already. One that had gone by then can have had that inode only by chance.
+    fn wake_missing(&mut self, is_partial: bool, known: &Identities) {
         let stamps = || self.found.values().map(|found| found.stamp);
-        let inodes: HashSet<_> = stamps().map(|it| it.short_inode()).collect();
+        let inodes: HashSet<_> = stamps().map(|it| it.file.hint()).collect();
         let new: HashSet<_> =
-            stamps().filter(|it| !known.contains(&it.inode)).map(|it| it.short_inode()).collect();
+            stamps().filter(|it| !known.may_have(it.file)).map(|it| it.file.hint()).collect();
         let present = self.cursors.iter().filter(|(_, cursor)| !cursor.is_gone).count();
         let lost = present.saturating_sub(self.found.len());
         // A file that is left for the next scan may yet want any of them.
         let mut room = if is_partial { 0 } else { self.cursors.many.saturating_sub(lost) };
         let mut wanted = Vec::new();
         self.cursors.resting.each_unlisted(|rest| {
-            let may_be_here = if rest.gone.is_some() { &new } else { &inodes }.contains(&rest.inode);
+            let may_be_here = if rest.gone.is_some() { &new } else { &inodes }.contains(&rest.file);
             if room > 0 && rest.gone.is_none() || may_be_here {
                 room = room.saturating_sub(1);
                 wanted.push(rest.key);
