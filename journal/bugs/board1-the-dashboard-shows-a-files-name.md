@@ -10,4 +10,8 @@
 
 **Cause, from reading that commit.** `s3/write.rs:108` puts the name in the alert, and `public_status` in `dashboard/overview.rs` does not mask it.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Fix.** The page hid the details of four listed kinds of alert, and `sent_whole` was a fifth. It now hides every detail that an alert was raised with, but for five kinds that are listed as naming only machines. So a new kind is hidden by default. Messages to people never had details.
+
+**Cost.** The page no longer gives the system's error for `disk_errors`. `status` on that machine does.
+
+**Test.** `testing/known/settled/board1_*.py`.

@@ -10,4 +10,6 @@
 
 **Cause, from reading that commit.** `verdict()` never asks whether the node is offline.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Fix.** A laptop with no archive in reach sets its counts of copies to zero, and the page read those as good news. One function now says why a node cannot tell, and the verdict and `blindmesh_ready` both ask it. With no archive in reach, the page and `/metrics` leave the counts of copies out, and `/healthz` fails at once.
+
+**Test.** `a_laptop_that_reaches_no_archive_says_that_it_cannot_tell`, in Chromium.

@@ -10,4 +10,6 @@
 
 **Cause, from reading that commit.** `refresh.js` sets the title only when a fetch succeeds.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Fix.** A refresh that fails sets the title to "Not answering".
+
+**Test.** `the_title_does_not_outlive_the_node_that_serves_it`, in Chromium.

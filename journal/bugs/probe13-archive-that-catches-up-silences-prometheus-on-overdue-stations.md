@@ -10,6 +10,8 @@
 
 **Cause, from reading that commit.** `crates/frontends/src/dashboard/metrics.rs:130` gives 0 for "not known", and `alerts.yml:44` takes the `min`.
 
-**A fix to try.** Leave the series out while the node cannot judge.
+**The first idea.** Leave the series out while the node cannot judge.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Fix.** `blindmesh_station_overdue` is left out while the station's state is not known, or the node is not in touch with the others. A verdict of overdue, and a rest that an operator has given, are still exported.
+
+**Test.** `testing/known/settled/probe13_*.py`, which runs the shipped rules under promtool.

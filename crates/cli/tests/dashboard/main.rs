@@ -78,6 +78,32 @@ fn an_open_page_follows_the_mesh_into_trouble() {
 }
 
 #[test]
+fn a_laptop_that_reaches_no_archive_says_that_it_cannot_tell() {
+    let fleet = Fleet::running(BINARY, 1, 3, 1).unwrap();
+    let address = serve(&fleet["analyst-0"]);
+    let mut page = Browser::open(&format!("http://{address}/"));
+    fleet["gateway-0"].put_replicated("level.csv", b"1.42").unwrap();
+    page.wait_for("#verdict", "Every object has at least three live copies");
+
+    (0..3).for_each(|number| fleet[format!("archive-{number}").as_str()].kill());
+    page.wait_for("#verdict", "This machine reaches no archive");
+    page.wait_for("#copies", "cannot be counted");
+    let metrics = get(&address, "/metrics").1;
+    assert!(metrics.contains("blindmesh_ready 0\n") && !metrics.contains("objects_below_three"), "{metrics}");
+    assert_eq!(get(&address, "/healthz").0, 503);
+}
+
+#[test]
+fn the_title_does_not_outlive_the_node_that_serves_it() {
+    let fleet = Fleet::running(BINARY, 1, 3, 1).unwrap();
+    let mut page = Browser::open(&format!("http://{}/", serve(&fleet["analyst-0"])));
+    page.wait_for("#verdict", "The data is safe");
+    fleet["analyst-0"].kill();
+    page.wait_for("#stale", "has stopped answering");
+    assert_eq!(page.eval("document.title"), "Not answering · blindmesh");
+}
+
+#[test]
 fn the_page_and_the_metrics_show_the_room_and_what_is_short_of_copies() {
     let mut fleet = Fleet::found(BINARY).unwrap();
     fleet.enrol_sharing(&[1_000_000_000; 4], 4).unwrap();

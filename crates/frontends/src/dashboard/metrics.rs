@@ -4,10 +4,10 @@ use std::fmt::Display;
 
 use blindmesh_node::orders::OrderState;
 use blindmesh_node::upgrade::{self, GatewayRelease};
-use blindmesh_node::{ArchiveShare, GatewayReport, Machine, State, Status};
+use blindmesh_node::{ArchiveShare, GatewayReport, Machine, Status};
 
-use super::overview::Overview;
-use crate::monitor::{DAY_S, Flow, StationView};
+use super::overview::{Overview, is_blind, why_it_cannot_tell};
+use crate::monitor::{DAY_S, Flow, StationView, is_in_touch};
 
 pub const MEDIA_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 
@@ -19,7 +19,7 @@ pub fn render(overview: &Overview) -> String {
     metrics.objects(&overview.status);
     metrics.machines(overview);
     metrics.shares(overview);
-    metrics.stations(&overview.stations);
+    metrics.stations(&overview.stations, is_in_touch(&overview.status));
     metrics.fleet(overview);
     metrics.releases(&overview.upgrades);
     metrics.this_node(&overview.status);
@@ -40,13 +40,24 @@ impl Metrics {
             "This node's own objects that lack three receipts.",
             objects.unreplicated,
         );
-        self.one("objects_below_three", "Objects with fewer than three live copies.", objects.below_three);
         self.one(
             "objects_suspect",
             "Objects of removed machines that nobody has vouched for.",
             objects.suspect,
         );
-        self.each("objects_by_copies", "Objects by live copies.", "copies", status.copies.iter().enumerate());
+        if !is_blind(status) {
+            self.one(
+                "objects_below_three",
+                "Objects with fewer than three live copies.",
+                objects.below_three,
+            );
+            self.each(
+                "objects_by_copies",
+                "Objects by live copies.",
+                "copies",
+                status.copies.iter().enumerate(),
+            );
+        }
         self.one("access_to_rewrap", "What a removal has left to rewrap.", status.access.to_rewrap);
         self.one("access_to_erase", "Old seals that are yet to be erased.", status.access.to_erase);
     }
@@ -116,7 +127,7 @@ impl Metrics {
     }
 
     /// A figure that is not known is left out.
-    fn stations(&mut self, stations: &[StationView]) {
+    fn stations(&mut self, stations: &[StationView], can_judge: bool) {
         let mut each = |name, help, value: &dyn Fn(&StationView) -> Option<u64>| {
             self.each(
                 name,
@@ -127,7 +138,14 @@ impl Metrics {
         };
         let is = |flow| move |it: &StationView| Some(u64::from(it.state == flow));
         let told = |figure: fn(&GatewayReport) -> Option<u64>| move |it: &StationView| figure(it.figures()?);
-        each("station_overdue", "Whether a station has sent no data for too long.", &is(Flow::Overdue));
+        // The rules take the least of all scraped nodes, so one that cannot judge must not say 0.
+        let overdue = |it: &StationView| match it.state {
+            Flow::Overdue => Some(1),
+            Flow::Resting => Some(0),
+            Flow::NotKnown => None,
+            Flow::Sending | Flow::NoDataYet => can_judge.then_some(0),
+        };
+        each("station_overdue", "Whether a station has sent no data for too long.", &overdue);
         each("station_resting", "Whether nothing is expected of a station.", &is(Flow::Resting));
         each("station_data_age_seconds", "Time since a station's last data.", &|it| it.data_ago_s);
         each("station_limit_seconds", "The silence after which it is overdue.", &|it| Some(it.limit_s));
@@ -210,7 +228,7 @@ impl Metrics {
 
     fn this_node(&mut self, status: &Status) {
         let (link, counters) = (&status.link, &status.counters);
-        let is_ready = status.state == State::Ready && status.unsure.is_none();
+        let is_ready = why_it_cannot_tell(status).is_none();
         self.one(
             "ready",
             "Whether this node has caught up, and can tell whether all is well.",

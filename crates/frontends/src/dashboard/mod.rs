@@ -132,9 +132,10 @@ impl Dashboard {
 
     /// As `status --check` does, this fails on any alert, and while the node cannot tell.
     fn health(&self) -> Response<String> {
-        let status = overview::public_status(&self.node).engine;
-        let mut alerts = status.alerts;
-        if alerts.is_empty() && status.unsure.is_some() {
+        let status = overview::public_status(&self.node);
+        let is_unsure = status.unsure.is_some() || overview::is_blind(&status);
+        let mut alerts = status.engine.alerts;
+        if alerts.is_empty() && is_unsure {
             alerts.push(blindmesh_node::Fault::Unsure.into());
         }
         if alerts.is_empty() {

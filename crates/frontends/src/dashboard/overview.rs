@@ -12,6 +12,13 @@ use crate::words::{count, in_order, number, size};
 /// A disk that will be full within this many days is cause to order another.
 const SOON_DAYS: u64 = 60;
 
+/// The details of these are known to name no file. Those of a new kind are hidden until it is listed here.
+const NAMING_ONLY_MACHINES: [Fault; 5] =
+    [Fault::NoData, Fault::NotifyFailed, Fault::CannotAccept, Fault::NotDialled, Fault::ColdStoreDown];
+/// These are hidden even if they stood only while the status was being taken.
+const NAMING_FILES: [Fault; 5] =
+    [Fault::WatchGone, Fault::WatchUnsaved, Fault::PinsBehind, Fault::CatalogBehind, Fault::SentWhole];
+
 pub struct Overview {
     pub status: Status,
     /// Trouble first.
@@ -65,15 +72,34 @@ pub struct Verdict {
     pub reason: String,
 }
 
-/// The node's status, without those details of its alerts that may name files.
+/// The node's status, without the details that its alerts were raised with, since any of those may name a file.
 pub fn public_status(node: &Node) -> Status {
+    // An alert may begin or end between these two.
+    let before = node.alerts().standing();
     let mut status = node.status();
-    for fault in [Fault::WatchGone, Fault::WatchUnsaved, Fault::PinsBehind, Fault::CatalogBehind] {
+    let raised = before.into_keys().chain(node.alerts().standing().into_keys());
+    for fault in raised.chain(NAMING_FILES).filter(|it| !NAMING_ONLY_MACHINES.contains(it)) {
         for alert in status.engine.alerts.iter_mut().filter(|alert| alert.code == fault.code()) {
             alert.message = format!("{}: see `blindmesh status`", fault.cause());
         }
     }
     status
+}
+
+/// Whether no archive is in reach, so that all its counts of copies mean nothing.
+pub fn is_blind(status: &Status) -> bool {
+    status.role != Role::Gateway && (status.offline || status.holders.total > 0 && status.holders.live == 0)
+}
+
+/// Why this node cannot say whether the data is safe, if it cannot.
+pub fn why_it_cannot_tell(status: &Status) -> Option<String> {
+    if is_blind(status) {
+        Some("This machine reaches no archive.".to_owned())
+    } else if status.state != State::Ready {
+        Some("This machine has not caught up with the archives.".to_owned())
+    } else {
+        status.unsure.as_ref().map(|why| format!("This machine is unsure: {why}."))
+    }
 }
 
 impl Overview {
@@ -142,15 +168,8 @@ impl Overview {
         if status.role == Role::Gateway {
             return verdict(Tone::Unknown, "A gateway cannot tell", "Ask an archive or an analyst.");
         }
-        if status.state != State::Ready {
-            return verdict(
-                Tone::Unknown,
-                "Cannot tell yet",
-                "This machine has not caught up with the archives.",
-            );
-        }
-        if let Some(why) = &status.unsure {
-            return verdict(Tone::Unknown, "Cannot tell yet", &format!("This machine is unsure: {why}."));
+        if let Some(why) = why_it_cannot_tell(status) {
+            return verdict(Tone::Unknown, "Cannot tell yet", &why);
         }
         let reason = match (objects.known, objects.below_three) {
             (0, _) => "Nothing has been published yet.".to_owned(),

@@ -149,6 +149,9 @@ fn removals(overview: &Overview) -> Markup {
 
 fn copies(overview: &Overview) -> Markup {
     let status = &overview.status;
+    if super::overview::is_blind(status) {
+        return html! { h2 { "Copies of each object" } p.faint { "They cannot be counted while no archive answers." } };
+    }
     let with = |copies: std::ops::Range<usize>| -> u64 { copies.filter_map(|n| status.copies.get(n)).sum() };
     let everywhere = (status.holders.live).max(4);
     let rows = [

@@ -250,7 +250,7 @@ impl Monitor {
 }
 
 /// Whether this node would hear of a station's data. An archive counts itself among the live.
-fn is_in_touch(status: &Status) -> bool {
+pub(crate) fn is_in_touch(status: &Status) -> bool {
     let is_current = status.state == State::Ready
         || status.state == State::CatchingUp && (status.lacks_only_room || status.awaits_list);
     is_current && status.archives.iter().any(|it| it.live && it.name != status.name)

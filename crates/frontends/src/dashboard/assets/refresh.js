@@ -34,6 +34,7 @@ async function refresh() {
 async function keepCurrent() {
   const answered = await refresh().then(() => true, () => false);
   document.body.classList.toggle("stale", !answered);
+  if (!answered) document.title = "Not answering · blindmesh";
   setTimeout(keepCurrent, INTERVAL_MS);
 }
 
