@@ -26,6 +26,7 @@ Each page begins with its status: current, replaced by another page, replaced in
 | [Rewraps under shares](rewraps-under-shares.md) | Asking fellow holders, in the place of one tree of all rewraps |
 | [Quick queries](quick-queries.md) | A librarian notes the times of rows, small files are listed and unpacked side by side, and what a row and a first round cost |
 | [Rows are a query](rows.md) | A parser for loggers' text, a table in bounded memory, and a follower that remembers no row |
+| [Trials and standbys](trials-and-standbys.md) | A last call before a pass, and telling a power cut from a crash, under an old launcher |
 | [Guests](guests.md) | Who seals a station's seeds to a guest, which invitation counts, and what `du` adds up |
 | [A rescue from several folders](rescue-from-several.md) | Merging folders, and saying what none of them has |
 | [One protocol](one-protocol.md) | Why older programs are no longer served, and how a version can grow |

@@ -10,6 +10,8 @@
 
 **Cause, from reading that commit.** It needs a running node to switch (`node/src/upgrade/gateway.rs:265`), but neither `need.rs:74` nor `office.rs:200` knows that.
 
-**A fix to try.** Report `refused`, and do not choose it to go first.
+**The first idea.** Report `refused`, and do not choose it to go first.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Fix.** A gateway that has its patch, and syncs with no running node, reports `refused`. Our first try also refused at an `import` or a `status` on a gateway that was merely stopped, which a test of couriers caught. The admin's laptop then signs the rollout again with another gateway in the place of each of the first that refuses, whatever its reason. A refusal says nothing against the release, and one that goes back still holds up the rest.
+
+**Test.** `testing/known/settled/helm12_*.py`.

@@ -10,6 +10,8 @@
 
 **Cause, from reading that commit.** It reports the first attempt (`node/src/upgrade/need.rs:51`), and `overview.rs:101` wants the newest.
 
-**A fix to try.** Compare serials for a trial.
+**The first idea.** Compare serials for a trial.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Fix.** A report of a trial counts for any rollout of the same serial, since the trial goes on under that.
+
+**Test.** `testing/known/settled/helm14_*.py`.

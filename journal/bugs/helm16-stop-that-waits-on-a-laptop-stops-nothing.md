@@ -10,6 +10,10 @@
 
 **Cause, from reading that commit.** A stop names only the rollouts that the laptop knows (`node/src/upgrade/office.rs:118`).
 
-**A fix to try.** Fail if the laptop could not catch up.
+**The first idea.** Fail if the laptop could not catch up.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Fix.** A stop that is given without having caught up still stops the rollouts that the laptop knows of. But it says that any other goes on, has `stop_may_miss` in its JSON, and exits with 3.
+
+**What lost.** A stop could name every admin with the present time, and so cover rollouts that it has not seen. Rollouts are numbered by their admins' clocks, so one wrong clock would then stop another admin's rollouts for years. Old gateways also match a stop to one exact number.
+
+**Test.** `testing/known/settled/helm16_*.py`.

@@ -10,6 +10,10 @@
 
 **Cause, from reading that commit.** One call at the trial's start is enough for `Works` (`node/src/upgrade/proof.rs:77`).
 
-**A fix to try.** Require a fresh call, or a courier's file, just before the pass.
+**The first idea.** Require a fresh call, or a courier's file, just before the pass.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Fix.** Once its label shows that the hour has run, the program asks the archives for their rollouts, and says `Works` once, just after three have answered. If none answers, a courier's file that came during the trial serves instead. [The design](../trials-and-standbys.md#the-last-word-before-a-pass) has the options. It is all in the program on trial, so it holds for the first upgrade from `2e17df333`.
+
+**Cost.** A trial makes one more call to three archives, and takes up to five minutes longer, since that is how often the launcher notes its time.
+
+**Test.** `testing/known/settled/helm5_*.py`.

@@ -6,7 +6,7 @@ use std::{env, fs};
 
 use anyhow::{Context, Result, bail, ensure};
 use blindmesh_node::Folder;
-use blindmesh_node::upgrade::{Launch, Part};
+use blindmesh_node::upgrade::{Launch, Part, PassphraseSource};
 use blindmesh_platform::process::{is_ours_to_use, other_owner};
 use zeroize::Zeroizing;
 
@@ -39,10 +39,12 @@ pub fn unlock(folder: &Folder) -> Result<Folder> {
     if !folder.is_locked() {
         return Ok(folder.clone());
     }
-    let passphrase = match env::var_os("BLINDMESH_PASSPHRASE_FILE") {
-        Some(file) => read_passphrase(file.as_ref())?,
+    let file = env::var_os("BLINDMESH_PASSPHRASE_FILE").map(PathBuf::from);
+    let passphrase = match &file {
+        Some(file) => read_passphrase(file)?,
         None => ask_passphrase("Passphrase: ", "set BLINDMESH_PASSPHRASE_FILE")?,
     };
+    PassphraseSource::declare(file.as_deref());
     Ok(folder.unlock(&passphrase)?)
 }
 

@@ -39,6 +39,11 @@ pub fn wait_for_writes(_: &File) {}
 /// Each file is left to its own sync.
 pub(crate) fn hasten_syncs(_: &File) {}
 
+/// Boots cannot be told apart.
+pub fn boot_id() -> Option<String> {
+    None
+}
+
 /// It may stand still while the machine sleeps.
 pub fn uptime() -> Duration {
     static START: LazyLock<Instant> = LazyLock::new(Instant::now);

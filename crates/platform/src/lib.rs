@@ -21,6 +21,6 @@ mod system;
 #[cfg_attr(not(target_os = "linux"), path = "elsewhere.rs")]
 mod linux;
 
-pub use linux::uptime;
+pub use linux::{boot_id, uptime};
 pub use system::{fork, launch, local, process};
 pub use whole_file::WholeFile;

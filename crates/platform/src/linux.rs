@@ -185,6 +185,11 @@ pub fn present_path(file: &File) -> Option<std::path::PathBuf> {
     (Stat::without_following(&path).ok()?.id == Stat::of(file).ok()?.id).then_some(path)
 }
 
+/// Another after each boot of the machine.
+pub fn boot_id() -> Option<String> {
+    std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()
+}
+
 /// A clock that nobody can set, and that runs on while the machine is suspended.
 #[allow(unsafe_code, reason = "`Instant` stands still in a suspend, and `SystemTime` too asks the C library")]
 pub fn uptime() -> Duration {

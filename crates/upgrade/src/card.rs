@@ -19,8 +19,8 @@ pub enum Slot {
 
 /// What [`Slots`](crate::Slots) needs of a disk. Each change is durable once it has returned.
 pub trait Card {
-    /// `None` if there is none, or it cannot be read.
-    fn label(&self, slot: Slot) -> Option<Vec<u8>>;
+    /// It fails with [`ErrorKind::NotFound`] only if there is none, and so does [`program`](Self::program).
+    fn label(&self, slot: Slot) -> io::Result<Vec<u8>>;
     /// Replaces or removes a label. A power cut leaves the old or the new.
     fn set_label(&self, slot: Slot, label: Option<&[u8]>) -> io::Result<()>;
     /// Opens a slot's program.
@@ -91,9 +91,9 @@ impl Dir {
 }
 
 impl Card for Dir {
-    fn label(&self, slot: Slot) -> Option<Vec<u8>> {
-        let (file, mut label) = (File::open(self.path_of(slot).with_extension("label")).ok()?, Vec::new());
-        file.take(MOST_LABEL_BYTES).read_to_end(&mut label).ok().map(|_| label)
+    fn label(&self, slot: Slot) -> io::Result<Vec<u8>> {
+        let (file, mut label) = (File::open(self.path_of(slot).with_extension("label"))?, Vec::new());
+        file.take(MOST_LABEL_BYTES).read_to_end(&mut label).map(|_| label)
     }
 
     fn set_label(&self, slot: Slot, label: Option<&[u8]>) -> io::Result<()> {

@@ -26,6 +26,22 @@ struct Label {
     #[n(1)] trial: Option<Trial>,
 }
 
+/// What a slot has of a proved program, with its serial.
+#[derive(Clone, Copy)]
+enum Claim {
+    /// It is empty, rotten or outranked, or has a trial.
+    Nothing,
+    Intact(u64),
+    /// A read has failed, perhaps only for a while.
+    Unread(u64),
+}
+
+impl Claim {
+    fn serial(self) -> Option<u64> {
+        if let Self::Intact(serial) | Self::Unread(serial) = self { Some(serial) } else { None }
+    }
+}
+
 /// What the launcher is to run.
 #[derive(Clone, Copy, Debug)]
 pub enum Start {
@@ -70,11 +86,14 @@ impl<C: Card> Slots<C> {
         trials.find(|(.., trial)| trial.setback.is_none())
     }
 
-    /// Whether a slot has just this program.
+    /// Whether a slot is known to have just this program.
     pub fn has(&self, slot: Slot, program: Program) -> bool {
-        let mut hasher = blake3::Hasher::new();
-        let is_read = self.card.program(slot).is_ok_and(|it| hasher.update_reader(it).is_ok());
-        is_read && hasher.finalize() == *program.hash
+        self.compare(slot, program).unwrap_or(false)
+    }
+
+    fn compare(&self, slot: Slot, program: Program) -> io::Result<bool> {
+        let Some(stored) = if_there(self.card.program(slot))? else { return Ok(false) };
+        Ok(blake3::Hasher::new().update_reader(stored)?.finalize() == *program.hash)
     }
 
     /// Says what is to run as the node. A trial whose start cannot be counted is not run.
@@ -118,12 +137,19 @@ impl<C: Card> Slots<C> {
         is_carried: bool,
         write: &mut dyn FnMut(&mut dyn Write) -> io::Result<()>,
     ) -> io::Result<()> {
-        let (proved, program) = (self.proved(), may_run.program());
-        if program.serial <= proved.map_or(self.installed_serial, |(_, it)| it.serial) {
+        // A label that cannot be read may be the only one of the proved program. `mend` replaces one that stays so.
+        let [a, b] = Slot::BOTH.map(|slot| self.claim(slot));
+        let (claims, program) = ([(Slot::A, a?), (Slot::B, b?)], may_run.program());
+        if claims.iter().any(|(_, it)| program.serial <= it.serial().unwrap_or(self.installed_serial)) {
             return Err(io::Error::new(ErrorKind::InvalidInput, "that release is not newer"));
         }
+        let idle = match claims {
+            [(idle, Claim::Nothing), _] | [_, (idle, Claim::Nothing)] => idle,
+            [(_, Claim::Intact(kept)), (idle, other)] if other.serial() <= Some(kept) => idle,
+            [(idle, other), (_, Claim::Intact(kept))] if other.serial() <= Some(kept) => idle,
+            _ => return Err(io::Error::other("either slot may have the only copy of the proved program")),
+        };
         self.forget_trials()?;
-        let idle = proved.map_or(Slot::A, |(slot, _)| slot.other());
         self.fill(
             idle,
             Label { program, trial: Some(Trial::new(may_run.attempt(), tries, is_carried)) },
@@ -199,10 +225,28 @@ impl<C: Card> Slots<C> {
         all.filter(|(_, label)| label.program.serial > self.installed_serial)
     }
 
+    fn claim(&self, slot: Slot) -> io::Result<Claim> {
+        let is_proved = |it: &Label| it.trial.is_none() && it.program.serial > self.installed_serial;
+        let Some(Label { program, .. }) = self.read_label(slot)?.filter(is_proved) else {
+            return Ok(Claim::Nothing);
+        };
+        Ok(match self.compare(slot, program) {
+            Ok(true) => Claim::Intact(program.serial),
+            Ok(false) => Claim::Nothing,
+            Err(_) => Claim::Unread(program.serial),
+        })
+    }
+
+    /// For choosing what to run, where a label that cannot be read is as good as none.
     fn label(&self, slot: Slot) -> Option<Label> {
-        let bytes = self.card.label(slot)?;
-        let (cbor, hash) = bytes.split_last_chunk()?;
-        minicbor::decode(cbor).ok().filter(|_| blake3::hash(cbor) == *hash as [u8; 32])
+        self.read_label(slot).ok()?
+    }
+
+    fn read_label(&self, slot: Slot) -> io::Result<Option<Label>> {
+        Ok(if_there(self.card.label(slot))?.and_then(|bytes| {
+            let (cbor, hash) = bytes.split_last_chunk()?;
+            minicbor::decode(cbor).ok().filter(|_| blake3::hash(cbor) == *hash as [u8; 32])
+        }))
     }
 
     fn relabel(&self, slot: Slot, trial: Option<Trial>) -> io::Result<()> {
@@ -212,5 +256,12 @@ impl<C: Card> Slots<C> {
     fn set_label(&self, slot: Slot, label: Label) -> io::Result<()> {
         let cbor = encode(&label);
         self.card.set_label(slot, Some(&[&cbor[..], blake3::hash(&cbor).as_bytes()].concat()))
+    }
+}
+
+fn if_there<T>(read: io::Result<T>) -> io::Result<Option<T>> {
+    match read {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        read => read.map(Some),
     }
 }

@@ -36,7 +36,7 @@ impl Default for Times {
 pub enum Word {
     /// Its engine answers.
     Alive = 1,
-    /// So it does, and it has used the lifeline, and three archives have signed for a file that it saved.
+    /// So it does, and the archives have just shown that it is still wanted, and three archives have signed for a file that it saved.
     Works = 2,
     /// No rollout asks for it any more.
     Withdrawn = 3,
@@ -124,6 +124,11 @@ impl Trial {
         (self.attempt, self.tries)
     }
 
+    /// Whether it has run for long enough that [`Word::Works`] would end it.
+    pub fn is_due(&self, times: &Times) -> bool {
+        Duration::from_millis(self.ran_ms) >= times.proof
+    }
+
     /// False if it has had too many.
     pub(crate) fn count_start(&mut self) -> bool {
         self.starts = self.starts.saturating_add(1);
@@ -144,7 +149,7 @@ impl Trial {
         let limit = if self.is_carried { times.carried_limit } else { times.limit };
         match word {
             Some(Word::Withdrawn) => Some(Ending::Failed(Setback::Withdrawn)),
-            Some(Word::Works) if ran >= times.proof => Some(Ending::Proved),
+            Some(Word::Works) if self.is_due(times) => Some(Ending::Proved),
             _ if self.silent_for >= times.silence => Some(Ending::Failed(Setback::Hung)),
             _ if ran >= limit => Some(Ending::Failed(Setback::Unproved)),
             _ => None,

@@ -44,6 +44,8 @@ enum Next {
 
 impl Args {
     pub fn run(self, context: &Context) -> Result<()> {
+        let boot = blindmesh_platform::boot_id().filter(|_| Launch::part() == Part::Proved);
+        let _start = boot.map(|boot| Dir::of(context.folder.path()).excuse_power_cut(&boot));
         logging::start(context.json)?;
         let role = context.folder.role()?;
         #[cfg(feature = "full")]

@@ -63,6 +63,9 @@ pub struct Report {
     overview: Overview,
     /// Whether three archives have what this laptop has, and it has what they have.
     synced: bool,
+    /// Whether a stop was given without the archives' rollouts, so that it may have missed some.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    stop_may_miss: bool,
 }
 
 impl Args {
@@ -91,11 +94,14 @@ impl Args {
         drop(spinner);
         if context.json { say_json(&report) } else { describe(&report, context.folder.role()?.reads()) }?;
         let has_trouble = report.overview.gateways.iter().any(|it| it.state.is_trouble());
-        if self.status && has_trouble { Err(Unhealthy.into()) } else { Ok(()) }
+        if self.status && has_trouble || report.stop_may_miss { Err(Unhealthy.into()) } else { Ok(()) }
     }
 }
 
-fn describe(Report { began, stopped, overview, synced }: &Report, is_laptop: bool) -> io::Result<()> {
+fn describe(
+    Report { began, stopped, overview, synced, stop_may_miss }: &Report,
+    is_laptop: bool,
+) -> io::Result<()> {
     match (began, stopped) {
         (Some(RolledOut { serial, gateways, first, dropped }), _) => {
             say!(
@@ -116,6 +122,12 @@ fn describe(Report { began, stopped, overview, synced }: &Report, is_laptop: boo
                     "This replaces your last rollout, which had yet to upgrade {dropped}."
                 ))?;
             }
+        }
+        (_, Some(stopped)) if *stop_may_miss => {
+            return output::remark(format!(
+                "Too few archives have answered. The next `blindmesh sync` stops the {} that this laptop knows of, but any other goes on. Run this again once you have a link.",
+                count(*stopped as u64, "rollout")
+            ));
         }
         (_, Some(stopped)) => say!(
             "{} {}. Gateways that are on trial go back.",
@@ -203,12 +215,19 @@ impl Call for Upgrade {
                 (Some(office.roll_out(file, named, first).await?), None)
             }
         };
+        let stop_may_miss = stopped.is_some() && !synced;
         if began.is_some() || stopped.is_some() {
             synced = is_in_reach && office()?.settle().await;
         }
         caller
             .output
-            .message(&Report { began, stopped, overview: node.review_releases().await, synced })
+            .message(&Report {
+                began,
+                stopped,
+                overview: node.review_releases().await,
+                synced,
+                stop_may_miss,
+            })
             .await
     }
 }

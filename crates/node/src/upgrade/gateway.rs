@@ -14,11 +14,13 @@ use blindmesh_wait::Backoff;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use minicbor::bytes::ByteVec;
+use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::call::Call;
 use super::need::{Need, Try};
+use super::proof::Leave;
 use super::release_file::Unspooled;
 use super::{Launch, Part, Shelf, number_after, slots, stamp};
 use crate::Saver;
@@ -47,10 +49,13 @@ pub(crate) struct Gateway {
     pub shelf: Arc<Shelf>,
     pub(super) saver: Arc<Saver>,
     budget: Arc<Budget>,
-    stays_running: bool,
+    pub(super) stays_running: bool,
     pub(super) program: OnceLock<Program>,
-    pub(super) trial: OnceLock<Option<(Program, (Attempt, u32))>>,
+    pub(super) trial: OnceLock<(Program, (Attempt, u32))>,
+    pub(super) leave: Mutex<Leave>,
     is_nudged: AtomicBool,
+    /// Whether a command does its syncs, in the place of a node that could restart.
+    pub(super) syncs_by_command: AtomicBool,
     /// Shared by the commands that a restart would cut off.
     pub holds: Arc<()>,
     /// Held for a step.
@@ -92,7 +97,7 @@ impl Gateway {
             held_since: None,
             carried_news: u64::MAX,
         };
-        let (program, trial, is_nudged, holds, restart) = Default::default();
+        let (program, trial, leave, is_nudged, syncs_by_command, holds, restart) = Default::default();
         Arc::new(Self {
             shelf,
             saver,
@@ -100,7 +105,9 @@ impl Gateway {
             stays_running,
             program,
             trial,
+            leave,
             is_nudged,
+            syncs_by_command,
             holds,
             calls: calls.into(),
             restart,
@@ -152,6 +159,7 @@ impl Gateway {
     /// A node that stands in for one command has no later time for its calls.
     pub(super) async fn settle(self: &Arc<Self>) {
         if !self.stays_running {
+            self.syncs_by_command.store(true, Relaxed);
             self.is_nudged.store(true, Relaxed);
             self.step().await;
         }
@@ -166,7 +174,10 @@ impl Gateway {
         let is_current = papers.rollouts.iter().all(|it| rollouts.contains(&it.to_blob()));
         papers.memory.carried =
             target.filter(|it| is_current && it.release().protocol == protocol).map(|it| it.attempt());
-        papers.memory.heard_by = trial.map(|(_, name)| name);
+        if let Some((_, name)) = trial.filter(|_| is_current) {
+            papers.memory.heard_by = Some(name);
+            self.nudge();
+        }
     }
 
     /// The spool that it lacks, if any. It blocks.
@@ -181,7 +192,8 @@ impl Gateway {
 
     /// Signs a report if there is news for one, stores the papers, and says what is next.
     async fn review(self: &Arc<Self>) -> Need {
-        if !self.is_chartered() {
+        // One that has reported before must say what the end of the charter's key has done.
+        if !self.is_chartered() && self.report().is_none() {
             return Need::Nothing;
         }
         let review = |gateway: &Self| {
@@ -256,7 +268,8 @@ impl Gateway {
         let digest = self.shelf.papers().rollouts.digest();
         let beckons = driver.with_engine(|engine, _| engine.beckons()).into_iter();
         let beckon = beckons.map(|(_, it)| it).find(|it| ![0, digest, calls.followed].contains(it));
-        let is_routine = self.is_chartered() && now >= calls.routine_at;
+        let asks_leave = *self.leave.lock() == Leave::Asked;
+        let is_routine = asks_leave || self.is_chartered() && now >= calls.routine_at;
         let is_cut_off = is_turned_away && now >= calls.turned_away_at;
         // It waits before it asks the archives, so that their word is fresh when the new program starts.
         let is_held = matches!(need, Need::Try(_)) && self.is_held();
@@ -295,13 +308,16 @@ impl Gateway {
             Need::Try(next) if is_worth_asking(next) => COPIES,
             Need::Fetch(_) => 1,
             // An archive that withholds a removal, or swallows a report, is then one of three.
-            _ if is_cut_off || is_untold() => COPIES,
+            _ if asks_leave || is_cut_off || is_untold() => COPIES,
             _ => 1,
         };
         let mut answered = self.call(wanted(&need), calls.vain.failures() < 2).await;
         calls.unanswered_at = answered.is_empty().then(greetings);
         if !answered.is_empty() {
             (calls.routine_at, calls.followed) = (now + CALL_EVERY, beckon.unwrap_or(calls.followed));
+        }
+        if asks_leave && self.may_pass(&answered) {
+            *self.leave.lock() = Leave::Given;
         }
         need = self.review().await;
         if let Need::Fetch(patch) = need {
@@ -375,9 +391,9 @@ impl Gateway {
             }
         }
         if !answered.is_empty() {
-            let (trial, mut papers) = (self.trial(), self.shelf.papers());
+            let mut papers = self.shelf.papers();
             papers.note_passed_on(report.as_slice());
-            (papers.memory.heard_by, papers.memory.carried) = (trial.map(|(_, name)| name), None);
+            papers.memory.carried = None;
         }
         answered
     }
@@ -399,12 +415,23 @@ impl Gateway {
     /// Whether three archives have just shown all that they know, and that a quorum speaks the release's protocol.
     /// So a trial is judged only by a link that has just worked.
     fn has_leave(&self, next: &Try, answered: &[Call]) -> bool {
-        let listening = self.shelf.driver.roster().archives().filter(|it| it.address.is_some()).count();
         let agreeing =
             answered.iter().filter(|it| it.protocol == Some(next.target.release().protocol)).count();
+        self.are_enough(agreeing) && !self.budget.spending().is_exhausted()
+    }
+
+    /// Whether a stop would have been heard of in these calls. With no link, a courier's word must do.
+    fn may_pass(&self, answered: &[Call]) -> bool {
+        let is_carried =
+            self.trial().is_some_and(|(_, name)| self.shelf.papers().memory.heard_by == Some(name));
+        self.are_enough(answered.iter().filter(|it| it.protocol.is_some()).count())
+            || answered.is_empty() && is_carried
+    }
+
+    fn are_enough(&self, archives: usize) -> bool {
+        let listening = self.shelf.driver.roster().archives().filter(|it| it.address.is_some()).count();
         // One of three may be dark. Of any two, one is honest.
-        let enough = if listening > COPIES { COPIES } else { listening.clamp(1, COPIES - 1) };
-        agreeing >= enough && !self.budget.spending().is_exhausted()
+        archives >= if listening > COPIES { COPIES } else { listening.clamp(1, COPIES - 1) }
     }
 
     async fn switch(self: &Arc<Self>, next: Try, is_carried: bool) {

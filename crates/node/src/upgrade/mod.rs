@@ -16,6 +16,7 @@ mod proof;
 mod relay;
 mod release_file;
 mod shelf;
+mod unlocking;
 
 use std::sync::Arc;
 
@@ -24,9 +25,11 @@ pub(crate) use gateway::Gateway;
 pub use office::{RolledOut, UpgradeError};
 pub use overview::{GatewayRelease, Overview, Progress, RolloutOutline};
 pub use program::{Launch, Part, slots, stamp, times};
+pub use proof::FILE as TRIAL_FILE;
 pub use relay::Relay;
 pub use release_file::ReleaseFile;
 pub(crate) use shelf::{Shelf, file_of};
+pub use unlocking::PassphraseSource;
 
 /// A node's side of upgrades.
 #[derive(Clone)]

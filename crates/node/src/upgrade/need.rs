@@ -1,12 +1,13 @@
 //! What a gateway has to do next about its upgrade. It follows from the shelf and the card alone.
 
 use std::io;
+use std::sync::atomic::Ordering::Relaxed;
 
 use blindmesh_platform::files::free_bytes;
 use blindmesh_platform::launch::IS_SUPPORTED;
 use blindmesh_upgrade::{MayRun, Patch, Program, Slot, Stage, Standing, Target};
 
-use super::{Gateway, Launch, Part, slots, stamp};
+use super::{Gateway, Launch, Part, PassphraseSource, slots, stamp};
 
 /// A new program, with its patch, may take this share of the card's free room.
 const ROOM_SHARE: u64 = 4;
@@ -31,6 +32,19 @@ pub(super) struct Try {
 impl Gateway {
     /// What is next, and what to report. It blocks.
     pub(super) fn need(&self) -> io::Result<(Need, Standing)> {
+        let (need, mut standing) = self.plan()?;
+        // That no reading is saved matters more than what has become of the fix, so it is said first.
+        if Launch::part() == Part::Standby && matches!(need, Need::Nothing) {
+            let of_the_fix = standing.stage.replace(Stage::Failing).map(|_| {
+                format!(", and release {} has not mended that: {}", standing.next_serial, standing.why)
+            });
+            standing.why = format!("it does not stay up{}", of_the_fix.unwrap_or_default());
+            standing.next_serial = standing.program.serial;
+        }
+        Ok((need, standing))
+    }
+
+    fn plan(&self) -> io::Result<(Need, Standing)> {
         let (program, driver) = (self.program()?, &self.shelf.driver);
         let papers = self.shelf.papers();
         let target = papers.rollouts.target(&driver.roster(), driver.cx().signer.id());
@@ -56,15 +70,7 @@ impl Gateway {
                 standing(Some(Stage::WentBack), last.serial, last.attempt, last.setback.to_string());
             return Ok((Need::Nothing, went_back));
         }
-        let Some(target) = target else {
-            let idle = match Launch::part() {
-                Part::Standby => {
-                    standing(Some(Stage::Failing), program.serial, 0, "it does not stay up".to_owned())
-                }
-                _ => standing(None, 0, 0, String::new()),
-            };
-            return Ok((Need::Nothing, idle));
-        };
+        let Some(target) = target else { return Ok((Need::Nothing, standing(None, 0, 0, String::new()))) };
         let (serial, attempt) = (target.release().serial, target.attempt());
         let (need, stage, why) = match self.next_step(program, target, failure.map_or(1, |it| it.tries + 1)) {
             Ok(need @ Need::Fetch(_)) if self.may_fetch() => (need, Stage::Fetching, String::new()),
@@ -89,6 +95,13 @@ impl Gateway {
         if Launch::get().is_none() || !IS_SUPPORTED {
             return Err("this program cannot be replaced from afar".to_owned());
         }
+        if self.saver.outboxes().is_closed() {
+            return Err("it is closed, so it could not save the file that a trial needs".to_owned());
+        }
+        // A command that stands in for the node may have its passphrase from elsewhere.
+        if self.stays_running && !PassphraseSource::would_serve_again() {
+            return Err("a restart would need its passphrase, which is in no file".to_owned());
+        }
         let build = release.build(platform).ok_or_else(|| format!("it has no build for {platform}"))?;
         let version = folder.version();
         if !(release.oldest_folder..=release.folder).contains(&version) {
@@ -105,6 +118,9 @@ impl Gateway {
             return Ok(Need::Fetch(patch));
         }
         let (size, Some(may_run)) = (build.size, target.may_run(platform)) else { return Ok(Need::Nothing) };
+        if self.syncs_by_command.load(Relaxed) {
+            return Err("its node is not running, and only `blindmesh run` can try a release".to_owned());
+        }
         Ok(Need::Try(Try { may_run, target, patch, size, number }))
     }
 

@@ -7,7 +7,7 @@ use blindmesh_seal::MachineId;
 use blindmesh_upgrade::{Gateways, Program, Release, Rollout, Signed, Stage};
 use serde::{Deserialize, Serialize};
 
-use super::{Relay, ReleaseFile, Shelf, number_after, proof};
+use super::{Progress, Relay, ReleaseFile, Shelf, number_after, proof};
 use crate::admin::AdminError;
 use crate::{Error, Result};
 
@@ -142,14 +142,31 @@ impl Relay {
             }
         } else {
             let (rollout, release) = self.own_rollout()?;
-            if !self.have_passed(rollout.first.as_ref()?, &release).await? {
+            let first = self.in_place_of_refusers(&rollout, &release);
+            if first.is_none() && !self.have_passed(rollout.first.as_ref()?, &release).await? {
                 return Some(false);
             }
-            Rollout { number: fresh.number, first: None, ..Rollout::clone(&rollout) }
+            Rollout { number: fresh.number, first, ..Rollout::clone(&rollout) }
         };
         let _signing = self.signing.lock().await;
         let is_unchanged = self.shelf.papers().rollouts.of(me).map(Signed::id) == own.map(Signed::id);
         Some(is_unchanged && self.sign(next).await.is_ok())
+    }
+
+    /// Who goes first instead, if some of the first cannot switch, or none is left. That says nothing against the release.
+    fn in_place_of_refusers(&self, rollout: &Rollout, release: &Release) -> Option<Gateways> {
+        let first = rollout.first.as_ref()?;
+        let named = self.shelf.overview().gateways.into_iter().filter(|it| rollout.names(it.id));
+        let (refusers, able): (Vec<_>, Vec<_>) = named.partition(|it| it.state == Progress::Refused);
+        let (mut kept, rest): (Vec<_>, Vec<_>) =
+            able.iter().map(|it| it.id).partition(|&it| first.contains(it));
+        // All of the first may have been removed.
+        let places = refusers.iter().filter(|it| first.contains(it.id)).count().max(kept.is_empty().into());
+        if places == 0 {
+            return None;
+        }
+        kept.extend(self.choose_first(self.behind(&rest, release), release, places));
+        (!kept.is_empty()).then(|| kept.into_iter().collect())
     }
 
     /// `None` until all have reported it.

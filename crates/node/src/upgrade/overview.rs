@@ -2,10 +2,13 @@
 
 use blindmesh_roster::Role;
 use blindmesh_seal::MachineId;
+use blindmesh_sync::{Alert, Fault};
 use blindmesh_upgrade::{Stage, Standing, Target};
 use serde::{Deserialize, Serialize};
 
 use super::Shelf;
+
+const NAMES_SHOWN: usize = 12;
 
 /// What a machine knows of upgrades. A gateway knows only of its own.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -98,6 +101,8 @@ impl Progress {
         let Some(standing) = standing else { return (Self::Unheard, target.map(|it| it.release().serial)) };
         let target = target.filter(|it| it.release().serial > standing.program.serial);
         let state = match (standing.stage, target) {
+            // A trial outlives the rollout that began it, if another asks for the same release.
+            (Some(Stage::OnTrial), Some(it)) if it.release().serial == standing.next_serial => Self::OnTrial,
             (_, Some(it)) if it.attempt() != standing.attempt => {
                 return (Self::Unheard, Some(it.release().serial));
             }
@@ -114,6 +119,21 @@ impl Progress {
 }
 
 impl Shelf {
+    /// Names the gateways whose last word is that their program does not stay up. They cannot raise that themselves.
+    pub fn alert(&self) -> Option<Alert> {
+        let (roster, papers) = (self.driver.roster(), self.papers());
+        let failing =
+            papers.reports.iter().filter(|(_, it)| it.report.standing.stage == Some(Stage::Failing));
+        let mut gateways =
+            Vec::from_iter(failing.filter_map(|(&id, _)| Some(roster.member(id)?.name.to_string())));
+        gateways.sort();
+        let more = if gateways.len() > NAMES_SHOWN { ", and more" } else { "" };
+        let names = gateways[..gateways.len().min(NAMES_SHOWN)].join(", ");
+        let alert =
+            Alert::new(Fault::ReleaseFailing, format!("{}: {names}{more}", Fault::ReleaseFailing.cause()));
+        (!gateways.is_empty()).then_some(Alert { gateways, ..alert })
+    }
+
     pub fn overview(&self) -> Overview {
         let (roster, cx) = (self.driver.roster(), self.driver.cx());
         let (charter, papers) = (roster.charter(), self.papers());

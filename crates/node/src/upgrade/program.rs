@@ -89,8 +89,8 @@ pub fn times() -> Times {
 /// in a file beside it. No build for users has this.
 #[cfg(feature = "testing")]
 pub fn times() -> Times {
-    let beside = || {
-        let text = std::fs::read_to_string(std::env::current_exe().ok()?.with_extension("times")).ok()?;
+    let beside = |program: &Path| {
+        let text = std::fs::read_to_string(program.with_extension("times")).ok()?;
         let mut times =
             text.split_whitespace().map_while(|it| it.parse().ok()).map(std::time::Duration::from_millis);
         Some(Times {
@@ -100,5 +100,7 @@ pub fn times() -> Times {
             carried_limit: times.next()?,
         })
     };
-    beside().unwrap_or_default()
+    let own = std::env::current_exe().ok().and_then(|it| beside(&it)).unwrap_or_default();
+    // As in builds for users, a program and its launcher agree on how long a proof takes.
+    Launch::get().and_then(|it| beside(&it.installed)).map_or(own, |it| Times { proof: it.proof, ..own })
 }

@@ -4,16 +4,26 @@ use std::io::Write;
 use std::sync::Arc;
 
 use blindmesh_seal::Priority;
-use blindmesh_upgrade::{Attempt, Program, Word};
+use blindmesh_upgrade::{Attempt, Program, Slot, Trial, Word};
 use tokio::time::{Instant, sleep};
 
 use super::{Gateway, Launch, Shelf, slots, stamp, times};
+use crate::threads::blocking;
 use crate::{Meta, OutboxMarks, Result};
 
 /// What a program on trial saves, under its station.
-pub(super) const FILE: &str = "blindmesh-release.txt";
+pub const FILE: &str = "blindmesh-release.txt";
 /// It speaks so many times in the silence that the launcher allows.
 const WORDS_PER_SILENCE: u32 = 60;
+
+/// A pass is for good, so the archives are asked for their rollouts just before it. Their answer serves for one word.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Leave {
+    #[default]
+    Unasked,
+    Asked,
+    Given,
+}
 
 pub(super) fn contents_of(program: Program) -> String {
     format!("release {} {}\n", program.serial, hex::encode(*program.hash))
@@ -33,9 +43,15 @@ impl Launch {
 impl Gateway {
     /// This process's program and the name of its trial, if it is on one.
     pub(super) fn trial(&self) -> Option<(Program, (Attempt, u32))> {
-        let read =
-            || slots(self.shelf.driver.cx().folder.path()).trial().map(|(_, it, trial)| (it, trial.name()));
-        *self.trial.get_or_init(|| Launch::is_trial().then(read).flatten())
+        // A read that fails is tried again, so only an answer is kept.
+        self.trial.get().copied().or_else(|| {
+            let (_, program, trial) = self.stored_trial()?;
+            Some(*self.trial.get_or_init(|| (program, trial.name())))
+        })
+    }
+
+    fn stored_trial(&self) -> Option<(Slot, Program, Trial)> {
+        Launch::is_trial().then(|| slots(self.shelf.driver.cx().folder.path()).trial())?
     }
 
     pub(super) async fn stand_trial(self: Arc<Self>) {
@@ -43,7 +59,11 @@ impl Gateway {
         loop {
             // It is silent if the engine, or the threads that wait for the card, are stuck.
             self.shelf.driver.with_engine(|_, _| {});
-            self.shelf.run(|_| {}).await;
+            let gateway = self.clone();
+            let is_due =
+                blocking(move || gateway.stored_trial()).await.is_some_and(|(.., it)| it.is_due(&times()));
+            // Before the findings, so that those have whatever the calls have brought.
+            let leave = *self.leave.lock();
             let word = self.findings().await.unwrap_or_else(|error| {
                 tracing::warn!(%error, "the file that would prove this release was not saved");
                 Word::Alive
@@ -52,9 +72,18 @@ impl Gateway {
             if !self.is_held() {
                 free_at = Instant::now();
             }
-            let waits =
-                word == Word::Works && self.is_held() && free_at.elapsed() < super::gateway::LONGEST_HOLD;
-            Launch::tell(if waits { Word::Alive } else { word });
+            let waits = self.is_held() && free_at.elapsed() < super::gateway::LONGEST_HOLD;
+            let is_ready = word == Word::Works && is_due && !waits;
+            match leave {
+                Leave::Unasked if is_ready => {
+                    *self.leave.lock() = Leave::Asked;
+                    self.nudge();
+                }
+                Leave::Given => *self.leave.lock() = Leave::Unasked,
+                _ => {}
+            }
+            let may_pass = is_ready && leave == Leave::Given;
+            Launch::tell(if word == Word::Works && !may_pass { Word::Alive } else { word });
             sleep(pause).await;
         }
     }
@@ -66,16 +95,17 @@ impl Gateway {
             (papers.rollouts.target(&driver.roster(), driver.cx().signer.id()), papers.memory)
         };
         let wanted = target.as_ref().and_then(|it| it.release().build(&stamp().platform)).map(|it| it.hash);
-        let Some((program, name)) = self.trial().filter(|(it, _)| Some(it.hash) == wanted) else {
+        // A label that cannot be read just now withdraws nothing.
+        let Some((program, name)) = self.trial() else { return Ok(Word::Alive) };
+        if Some(program.hash) != wanted {
             return Ok(Word::Withdrawn);
-        };
+        }
         let marks = OutboxMarks::of_all(self.saver.outboxes());
         // An object also leaves the outbox if it rots. Another is then saved.
         if let Some((_, position, _)) =
             memory.saved_by.filter(|&(by, _, lost)| by == name && lost == marks.lost)
         {
-            let works = memory.heard_by == Some(name) && marks.is_released_through(position + 1);
-            return Ok(if works { Word::Works } else { Word::Alive });
+            return Ok(if marks.is_released_through(position + 1) { Word::Works } else { Word::Alive });
         }
         // No backlog is ahead of it at this priority.
         let meta = Meta { priority: Some(Priority::High), ..Meta::named(FILE) };

@@ -59,7 +59,7 @@ pub(crate) struct Memory {
     #[n(0)] pub failure: Option<Failure>,
     /// A courier has brought this, with word that the archives speak its protocol.
     #[n(1)] pub carried: Option<Attempt>,
-    /// The trial that has used the lifeline.
+    /// The trial during which a courier has brought the rollouts.
     #[n(2)] pub heard_by: Option<(Attempt, u32)>,
     /// The trial that has saved its file, that file's position, and how many objects had been lost by then.
     #[n(3)] pub saved_by: Option<((Attempt, u32), u64, u64)>,

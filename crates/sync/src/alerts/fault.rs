@@ -6,7 +6,7 @@ use minicbor::{Decode, Encode};
 macro_rules! faults {
     ($($name:ident = $number:literal, $code:literal, $cause:literal, $cure:literal;)*) => {
         /// A kind of alert. Its number is all that other machines are told, so no row names a file, and
-        /// no number is used twice or is over 63.
+        /// no number is used twice. One over 63 is never sent: it is for what each machine works out by itself.
         #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
         pub enum Fault {
             $(#[doc = $cause] $name = $number,)*
@@ -98,6 +98,9 @@ faults! {
     WatchUnsaved = 3, "watch_unsaved",
         "some files in the watched folder are not being saved",
         "Mend or move the files that its status names. `blindmesh diagnose STATION` fetches that to an admin's laptop.";
+    ReleaseFailing = 64, "release_failing",
+        "these gateways' upgraded program does not stay up, so their loggers' readings are not being saved",
+        "Roll out a release that mends it, or sign the earlier programs with a higher serial. `blindmesh upgrade --status` shows how each stands.";
     NoData = 61, "no_data",
         "stations have sent no data for longer than is expected of them",
         "`blindmesh stations` shows for how long. If the gateway still checks in, look at the logger; if not, at its power and its radio. If the station is meant to be quiet, see `blindmesh expect --help`.";
@@ -223,6 +226,12 @@ faults! {
         "Start it with `blindmesh run`, or with `systemctl start blindmesh` on a server.";
 }
 
+impl Fault {
+    fn bit(self) -> u64 {
+        1_u64.checked_shl(self as u32).unwrap_or(0)
+    }
+}
+
 /// A set of faults. It takes a byte on the wire for the commonest, and a fault that only a later version
 /// knows is passed on unread.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
@@ -237,7 +246,7 @@ impl Faults {
 
     /// Whether it has this one.
     pub fn contains(self, fault: Fault) -> bool {
-        self.0 & (1 << fault as u8) != 0
+        self.0 & fault.bit() != 0
     }
 
     /// The worst first.
@@ -248,7 +257,7 @@ impl Faults {
 
 impl FromIterator<Fault> for Faults {
     fn from_iter<I: IntoIterator<Item = Fault>>(faults: I) -> Self {
-        Self(faults.into_iter().fold(0, |bits, fault| bits | (1 << fault as u8)))
+        Self(faults.into_iter().fold(0, |bits, fault| bits | fault.bit()))
     }
 }
 
@@ -259,7 +268,8 @@ mod tests {
     #[test]
     fn every_fault_fits_in_a_report_and_is_in_the_handbook() {
         let handbook = include_str!("../../../../docs/OPERATIONS.md");
-        assert!(Fault::ALL.iter().copied().collect::<Faults>().iter().eq(Fault::ALL.iter().copied()));
+        let sent = Fault::ALL.iter().copied().filter(|&it| it != Fault::ReleaseFailing);
+        assert!(Fault::ALL.iter().copied().collect::<Faults>().iter().eq(sent));
         for code in Fault::ALL.iter().map(|fault| fault.code()) {
             assert!(handbook.contains(&format!("| `{code}` |")), "docs/OPERATIONS.md lacks {code}");
         }

@@ -59,6 +59,11 @@ impl Model {
         matches!(self.fault, Some((at, Fault::Cut { .. })) if self.steps.get() > at)
     }
 
+    fn read(&self, file: &Option<Vec<u8>>, bit: u8) -> io::Result<Vec<u8>> {
+        let bytes = file.clone().ok_or(io::ErrorKind::NotFound)?;
+        if self.unreadable >> bit & 1 == 0 { Ok(bytes) } else { Err(io::ErrorKind::Other.into()) }
+    }
+
     fn step(&self, change: impl FnOnce(&mut State, bool)) -> io::Result<()> {
         if self.is_dark() {
             return Err(io::ErrorKind::Other.into());
@@ -71,8 +76,8 @@ impl Model {
 }
 
 impl Card for Model {
-    fn label(&self, slot: Slot) -> Option<Vec<u8>> {
-        self.state.borrow().labels[slot as usize].clone().filter(|_| self.unreadable >> slot as u8 & 1 == 0)
+    fn label(&self, slot: Slot) -> io::Result<Vec<u8>> {
+        self.read(&self.state.borrow().labels[slot as usize], slot as u8)
     }
 
     fn set_label(&self, slot: Slot, label: Option<&[u8]>) -> io::Result<()> {
@@ -82,12 +87,8 @@ impl Card for Model {
     }
 
     fn program(&self, slot: Slot) -> io::Result<Box<dyn Read + '_>> {
-        Ok(Box::new(io::Cursor::new(
-            self.state.borrow().programs[slot as usize]
-                .clone()
-                .filter(|_| self.unreadable >> slot as u8 & 4 == 0)
-                .ok_or(io::ErrorKind::NotFound)?,
-        )))
+        let bytes = self.read(&self.state.borrow().programs[slot as usize], 2 + slot as u8)?;
+        Ok(Box::new(io::Cursor::new(bytes)))
     }
 
     fn set_program(
@@ -224,6 +225,28 @@ fn reads_that_fail_for_a_while_as_the_slots_are_mended_cost_no_proved_program() 
                 running.serial,
                 "{unreadable} on {state:?}"
             );
+        }
+    }
+}
+
+#[test]
+fn reads_that_fail_for_a_while_as_a_trial_begins_cost_no_proved_program() {
+    for state in reachable() {
+        let slots_of = |state: &State, unreadable| {
+            Slots::new(Model { state: RefCell::new(state.clone()), unreadable, ..Model::sound() }, INSTALLED)
+        };
+        let proved = |state: &State| slots_of(state, 0).proved().map(|(_, it)| it.serial);
+        let rotten = (0..2).map(|slot| {
+            let mut rotten = state.clone();
+            rotten.programs[slot].iter_mut().for_each(|program| program[3] ^= 1);
+            rotten
+        });
+        for (state, unreadable) in
+            rotten.chain([state.clone()]).flat_map(|it| (0..16).map(move |bits| (it.clone(), bits)))
+        {
+            let slots = slots_of(&state, unreadable);
+            slots.begin_trial(&may_run(3), 1, false, &mut |to| to.write_all(&program(3))).ok();
+            assert_eq!(proved(&slots.card().state.borrow()), proved(&state), "{unreadable} on {state:?}");
         }
     }
 }
