@@ -90,7 +90,7 @@ ends when the gateway has synced, or has imported a courier's file, and then sav
 - **A database is copied whole on the card at each change,** within [an allowance](../docs/WATCHING.md#what-is-saved-and-when). One with a rollback journal is saved only if its logger pauses for as long as it takes to read it twice.
   If one is moved out of the folder while its last commits are only in its `-wal` file, it stays as its last snapshot.
 - In a folder of many thousands of files, each look takes up at most 512 that are new or have changed, and the next follows at once. A file that is saved and at rest costs about 130 bytes of memory.
-- Rows that are written and truncated away between two scans are never seen. Nor are the last rows of a file that leaves the folder while the gateway is off, or [does not have it open](../docs/WATCHING.md#when-a-file-is-moved).
+- Rows that are written and truncated away between two scans are seen only [if the kernel tells of them in time](../docs/KNOWN-LIMITS.md#watched-folders). Never seen are the last rows of a file that leaves the folder while the gateway is off, or [does not have it open](../docs/WATCHING.md#when-a-file-is-moved).
   Nor is a file that is renamed away and back between two, or since the
   image that a card was put back from: one that a scan finds just as the last did, with the same name, bytes and time, has not been written.
   If newer bytes have taken its name from another disk, they stay the latest until the file is next written, or `touch`ed.

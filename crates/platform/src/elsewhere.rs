@@ -36,6 +36,30 @@ pub fn read_if_cached(_: &File, _offset: u64, _len: usize) -> Option<Vec<u8>> {
 /// There is no way to ask for this.
 pub fn wait_for_writes(_: &File) {}
 
+/// Only Linux is asked to tell of writes, so there is never one.
+#[derive(Clone)]
+pub enum Writes {}
+
+/// Nor is there one of these.
+pub struct Watch;
+
+impl Writes {
+    /// It always fails.
+    pub fn new() -> io::Result<Self> {
+        Err(Unsupported.into())
+    }
+
+    /// It cannot be called.
+    pub fn watch(&self, _: &File) -> io::Result<Watch> {
+        match *self {}
+    }
+
+    /// Nor can this.
+    pub async fn next(&self) -> io::Result<()> {
+        std::future::pending().await
+    }
+}
+
 /// Each file is left to its own sync.
 pub(crate) fn hasten_syncs(_: &File) {}
 

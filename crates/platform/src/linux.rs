@@ -2,16 +2,20 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
-use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::fs::{Advice, AtFlags, CWD, FallocateFlags, Mode, OFlags, RenameFlags, SeekFrom, StatxFlags};
+use rustix::fs::{
+    Advice, AtFlags, CWD, FallocateFlags, Mode, OFlags, RenameFlags, SeekFrom, StatxFlags, inotify,
+};
 use rustix::io::ReadWriteFlags;
 use rustix::process::{Flock, FlockType, Signal, fcntl_getlk, set_parent_process_death_signal};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
 
 use crate::files::Stat;
 
@@ -77,6 +81,47 @@ pub fn read_if_cached(file: &File, offset: u64, len: usize) -> Option<Vec<u8>> {
 /// file's lock over both. On ext4, Btrfs and tmpfs a search for data takes that lock too.
 pub fn wait_for_writes(file: &File) {
     let _ = rustix::fs::seek(file, SeekFrom::Data(0));
+}
+
+/// The kernel's word that some files have been written to. It has none of another machine's writes to a share.
+#[derive(Clone)]
+pub struct Writes(Arc<AsyncFd<OwnedFd>>);
+
+/// Writes to its file are told of until this is dropped.
+pub struct Watch(Writes, i32);
+
+impl Writes {
+    /// Call it within the runtime.
+    #[allow(unsafe_code, reason = "tokio cannot know that a descriptor stays open")]
+    pub fn new() -> io::Result<Self> {
+        let events = inotify::init(inotify::CreateFlags::CLOEXEC | inotify::CreateFlags::NONBLOCK)?;
+        // SAFETY: it owns the descriptor, which nothing closes or replaces before it is dropped.
+        let events = unsafe { AsyncFd::register_with_interest(events, Interest::READABLE) }?;
+        Ok(Self(Arc::new(events)))
+    }
+
+    /// Has it tell of this file too, under whatever name.
+    pub fn watch(&self, file: &File) -> io::Result<Watch> {
+        let path = format!("/proc/self/fd/{}", file.as_raw_fd());
+        Ok(Watch(self.clone(), inotify::add_watch(self.0.get_ref(), path, inotify::WatchFlags::MODIFY)?))
+    }
+
+    /// Waits until one may have been written to since this last returned.
+    pub async fn next(&self) -> io::Result<()> {
+        let mut ready = self.0.readable().await?;
+        let mut events = [0; 1024];
+        while let Ok(read) = ready.try_io(|it| Ok(rustix::io::read(it.get_ref(), &mut events)?)) {
+            read?;
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Watch {
+    fn drop(&mut self) {
+        // It has ended already if its file has gone.
+        let _ = inotify::remove_watch(self.0.0.get_ref(), self.1);
+    }
 }
 
 /// Writes out all of this file's file system in one go, so that each file's own sync then has little to wait for.

@@ -12,6 +12,7 @@
 //! - With `--rows`, `loggers` writes as real loggers do, and `rows` checks that a listing has each of their rows once.
 //! - With `--arrivals`, `habits` writes as misleading loggers do, and `arrivals` checks the listing after each object comes.
 //! - Both check the `promises` at each delivery.
+//! - With `--seen`, `seen` gives the gateway one scan to see each reading, and checks that none is dropped in silence.
 //! - With `--lazy`, `lazy` reads each finished history again, as a laptop does that has not listed it.
 
 mod arrivals;
@@ -28,6 +29,7 @@ mod promises;
 mod publish;
 mod record;
 mod rows;
+mod seen;
 mod table;
 #[cfg(test)]
 mod unproved;
@@ -49,6 +51,7 @@ use crate::history::History;
 use crate::oracle::Tally;
 use crate::record::Record;
 use crate::rows::Station;
+use crate::seen::Seen;
 
 const LIVE_GATHER_FOR: Duration = Duration::from_secs(20);
 
@@ -96,6 +99,9 @@ struct Args {
     /// Objects arrive in any order, and no row that has come may be hidden
     #[arg(long, conflicts_with = "rows")]
     arrivals: bool,
+    /// Files are overwritten at any pace, and all that a scan saw must be listed
+    #[arg(long, conflicts_with_all = ["rows", "arrivals", "lazy"])]
+    seen: bool,
     /// Also compare the reads that skip history, or go by a manifest, with those that do not
     #[arg(long)]
     lazy: bool,
@@ -126,6 +132,8 @@ fn main() -> ExitCode {
             (record.is_read_lazily, record.forgets, record.spools) = (args.lazy, args.forgetful, args.spool);
             let play = if args.arrivals {
                 Arrivals::play
+            } else if args.seen {
+                Seen::play
             } else if args.rows {
                 Station::play
             } else {

@@ -68,7 +68,7 @@ pub fn list(reader: &Oracle, page: usize, record: &Record) -> Result<Listing> {
 }
 
 /// Without its gaps.
-fn bytes_of(answer: &Answer, record: &Record) -> Vec<u8> {
+pub fn bytes_of(answer: &Answer, record: &Record) -> Vec<u8> {
     let parts =
         answer.pieces.iter().filter_map(|(id, range)| Some((&record.objects[index_of(id.as_ref()?)], range)));
     parts.flat_map(|(it, range)| &it.bytes[range.start as usize..range.end as usize]).copied().collect()

@@ -62,6 +62,14 @@ fn nor_is_one_whose_pieces_waited_in_the_spool_or_that_is_read_lazily() {
     }
 }
 
+#[test]
+fn every_reading_that_a_scan_saw_is_listed_or_an_alert_tells_of_it() {
+    for flags in [&["--seen"][..], &["--seen", "--spool"]] {
+        let played = play_with(flags, 100, "");
+        assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));
+    }
+}
+
 /// Each of these once failed.
 fn assert_each_row_once(seeds: &[u32]) {
     for seed in seeds {

@@ -33,7 +33,10 @@ def story():
     for file in list(mesh.logger.iterdir()):
         file.unlink()
     mesh.gauge.p.send_signal(signal.SIGCONT)
-    mesh.gauge.settle(3)
+    time.sleep(3)
+    # It fails if a commit is lost, and for nothing else.
+    sync = mesh.gauge.may("sync", "--timeout", "60s")
+    assert sync.rc == 0 or sync.rc == 3 and "its last commits are not saved" in sync.err, said(sync)
     levels = {}
     for name, data in mesh.files()[0].items():
         (mesh.root / "copy.db").write_bytes(data)

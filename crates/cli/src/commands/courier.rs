@@ -285,8 +285,6 @@ impl Call for Pack {
     type Reply = Exported;
 
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
-        let may_carry_data =
-            self.is_offline || node.courier().check_roster(GoOnline::now(node, caller)).await?;
         let looked = match node.saver() {
             Ok(saver) => {
                 tokio::time::timeout(LONGEST_LOOK, saver.looks().ask().ended()).await.unwrap_or_else(|_| {
@@ -295,6 +293,9 @@ impl Call for Pack {
             }
             Err(_) => Looked::NoFolder,
         };
+        // With nothing to send, the roster is not checked and no data may leave. So the look comes first.
+        let may_carry_data =
+            self.is_offline || node.courier().check_roster(GoOnline::now(node, caller)).await?;
         let output = &mut caller.output;
         let (file, mut parts) = mpsc::channel::<Vec<u8>>(1);
         let passing_on = async {

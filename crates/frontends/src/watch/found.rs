@@ -15,7 +15,7 @@ use super::piece::{Bytes, Piece};
 use super::source::Source;
 
 /// A file up to this long is read again whole whenever it changes. Of a longer one that has grown,
-/// only the end is checked, but for once in each wait for it to be finished.
+/// only the end is checked, until its turn comes.
 const SHORT_BYTES: u64 = 4 << 20;
 /// Longer than the tick of any file system's clock.
 pub const SETTLING: Duration = Duration::from_secs(3);
@@ -51,8 +51,14 @@ pub struct Found {
     /// What that was when it was last compared whole.
     compared_at: Option<Duration>,
     /// When that last was, whatever its stamp.
-    last_compared: Option<Instant>,
+    pub last_compared: Option<Instant>,
     finished_after: Duration,
+    /// Whether this scan can afford to compare it whole, though it is a long log.
+    pub has_its_turn: bool,
+    /// Whether it is long, and on a disk where a store through a memory map never moves a stamp.
+    pub is_in_memory: bool,
+    /// Whether this run has seen it change.
+    pub has_changed: bool,
     /// When this scan was.
     now: Instant,
     /// Since when it has had something to save, while nothing of it was.
@@ -209,6 +215,9 @@ impl Found {
             compared_at,
             last_compared: before.and_then(|before| before.last_compared),
             finished_after,
+            has_its_turn: false,
+            is_in_memory: before.is_some_and(|before| before.is_in_memory),
+            has_changed: before.is_some_and(|before| before.has_changed || before.stamp != stamp),
             now,
             unsaved_since: unsaved_since.or(Some(now)),
             overdue_scans,
@@ -237,6 +246,25 @@ impl Found {
     /// Whether it changes so fast that even that fails.
     pub fn is_elusive(&self) -> bool {
         self.overdue_scans >= ATTEMPTS && !self.holds_still()
+    }
+
+    /// Counts the time for which it had its stamp before this run first found it.
+    pub fn note_still_before(&mut self, earlier: Duration) {
+        if let Some(since) =
+            self.now.checked_sub(earlier).filter(|_| !self.holds_still() && self.compared_at.is_none())
+        {
+            (self.since, self.still_for) = (since, earlier);
+        }
+    }
+
+    /// Notes that its bytes have changed, though its stamp has not.
+    pub fn note_unstamped_change(&mut self) {
+        (self.since, self.still_for, self.compared_at) = (self.now, Duration::ZERO, None);
+    }
+
+    /// Whether it is a long log that has changed since it was last compared whole.
+    pub fn wants_a_turn(&self) -> bool {
+        self.has_rows && !self.is_short() && self.has_changed && self.compared_at.is_none()
     }
 
     pub fn make_overdue(&mut self) {
@@ -297,7 +325,7 @@ impl Found {
         self.is_short()
             || self.is_in_doubt
             || if self.has_rows {
-                self.is_finished() || is_stale
+                self.is_finished() || is_stale || self.has_its_turn
             } else {
                 self.holds_still() || self.is_overdue()
             }
@@ -310,7 +338,8 @@ impl Found {
         }
         let Some(last) = self.compared_at else { return is_unchecked && self.is_worth_comparing() };
         let has_passed = |wait: Duration| last < wait && wait <= self.still_for;
-        let is_watched_on = self.is_short() && last >= self.finished_after.max(SETTLING);
+        let is_watched_on =
+            (self.is_short() || self.is_in_memory) && last >= self.finished_after.max(SETTLING);
         let is_due = has_passed(SETTLING)
             || has_passed(self.finished_after)
             || is_watched_on && has_passed(last * BACKOFF);
@@ -336,7 +365,7 @@ impl Found {
         self.unsaved_since
     }
 
-    fn is_short(&self) -> bool {
+    pub fn is_short(&self) -> bool {
         self.stamp.len <= SHORT_BYTES
     }
 }

@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use blindmesh_platform::files::open_files_hinder_none;
+use blindmesh_platform::files::{Watch, Writes, open_files_hinder_none};
 
 use super::cards::Folder;
+use super::cursors::Cursors;
 use super::files::Stamp;
 use super::found::{Found, ToSave};
 use super::source::Source;
@@ -27,6 +28,9 @@ pub struct Handle {
     pub stamp: Stamp,
     /// Its length when a look first found it open with anything in it.
     first_len: u64,
+    /// Whether its logger may add to it.
+    pub is_of_a_log: bool,
+    watch: Option<Watch>,
 }
 
 impl Handles {
@@ -73,6 +77,21 @@ impl Handles {
         }
     }
 
+    /// Notes which of them are logs, and has the kernel tell of `writes` to those.
+    pub fn watch_logs(&mut self, folder: &Folder, cursors: &Cursors, writes: Option<&Writes>) {
+        for (&number, handle) in &mut self.0 {
+            let may_grow = cursors.get(number).is_some_and(|it| {
+                it.snapshot_len.is_none() && (it.rows().is_some() || it.has_grown && !it.inherits_growth)
+            });
+            handle.is_of_a_log = may_grow && !folder.policy.is_overwritten(&handle.name);
+            let (writes, kept) = (writes.filter(|_| handle.is_of_a_log), handle.watch.take());
+            // Without one, it is still scanned.
+            handle.watch = writes
+                .cloned()
+                .and_then(|writes| kept.or_else(|| handle.file.with(move |it| writes.watch(it)).ok()));
+        }
+    }
+
     fn keep(&mut self, folder: &Folder, name: &str, number: u64, found: &Found) {
         let stamp = found.stamp;
         // Until a look has compared the two, the file under a cursor's name may not be the cursor's own.
@@ -81,13 +100,15 @@ impl Handles {
         {
             return;
         }
-        let kept = self.0.remove(&number).filter(|it| it.stamp.is_of_the_same_file(stamp));
+        let mut kept = self.0.remove(&number).filter(|it| it.stamp.is_of_the_same_file(stamp));
         let name = match &kept {
             // One that has departed may be saved under a name that it never had.
             Some(kept) if found.departed.is_some() => kept.name.clone(),
             _ => name.to_owned(),
         };
         let first_len = kept.as_ref().map(|it| it.first_len).filter(|&len| len > 0).unwrap_or(stamp.len);
+        let (is_of_a_log, watch) =
+            kept.as_mut().map(|it| (it.is_of_a_log, it.watch.take())).unwrap_or_default();
         let open = || {
             let place = folder.place(&name);
             let may_keep = self.make_room(stamp) && place.run(open_files_hinder_none).unwrap_or(false);
@@ -96,7 +117,7 @@ impl Handles {
             is_it.then_some(file)
         };
         if let Some(file) = kept.map(|it| it.file).or_else(|| found.departed.clone()).or_else(open) {
-            self.0.insert(number, Handle { file, name, stamp, first_len });
+            self.0.insert(number, Handle { file, name, stamp, first_len, is_of_a_log, watch });
         }
     }
 

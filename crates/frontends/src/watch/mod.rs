@@ -7,7 +7,8 @@
 //! Each file that the logger wrote is one file here, with one number, which follows it through renames: see
 //! `matching`.
 //!
-//! The folder is polled, since loggers write to cards and shares that send no notifications.
+//! The folder is polled, since loggers write to cards and shares that send no notifications. Where the kernel does send
+//! them, a log's new rows are kept at once, until the next scan saves them.
 
 mod asked;
 mod cards;
@@ -24,6 +25,7 @@ pub mod fuzz;
 mod gathering;
 mod handles;
 mod identity;
+mod kept;
 mod losses;
 mod matching;
 mod missed;
@@ -36,6 +38,7 @@ mod policy;
 mod presence;
 mod pulse;
 mod records;
+mod rereading;
 mod roots;
 mod round;
 mod row_list;
@@ -49,6 +52,7 @@ mod tracker;
 mod trouble;
 mod unpacking;
 mod upgrade;
+mod uptime;
 
 /// The model test's way in. The program never uses it.
 #[doc(hidden)]
@@ -67,10 +71,10 @@ use std::{fs, io, thread};
 
 use blindmesh_node::orders::WatchTiming;
 use blindmesh_node::{Fault, Looked, Looks, Node, OutboxMarks, blocking, replace_file};
-use blindmesh_platform::files::path_from_bytes;
+use blindmesh_platform::files::{Writes, path_from_bytes};
 use blindmesh_platform::stand_in::{has_bad_inode, in_use};
 use tokio::runtime::Handle;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, oneshot};
 use tokio::time::{sleep, timeout};
 
 use self::asked::Asked;
@@ -96,6 +100,8 @@ const LEAST_SILENCE: Duration = Duration::from_secs(15);
 const MOST_SILENCE: Duration = Duration::from_secs(600);
 /// A look that is asked for comes no sooner after the last, since a file that two looks find alike counts as still.
 const LEAST_PAUSE: Duration = Duration::from_secs(1);
+/// Writes that come within this long of a glance are taken together.
+const GLANCE_PAUSE: Duration = Duration::from_millis(100);
 /// How long a start waits to hear where the folder really is.
 const START_PATIENCE: Duration = Duration::from_secs(5);
 
@@ -291,10 +297,12 @@ enum Request {
     Gather,
     Look,
     NotePacked,
+    /// The sender is dropped once that is done.
+    Glance(oneshot::Sender<()>),
 }
 
 /// The watcher keeps a thread, and sleeps on it. So a scan that finds nothing wakes a gateway only once.
-async fn watch(node: Node, tracker: Tracker) {
+async fn watch(node: Node, mut tracker: Tracker) {
     let Ok(saver) = node.saver() else { return };
     let (looks, gatherer, (ask, requests)) = (saver.looks(), node.gatherer(), mpsc::channel());
     let packer = loop {
@@ -319,15 +327,31 @@ async fn watch(node: Node, tracker: Tracker) {
             }
         }
     };
+    let writes = Writes::new().ok();
+    writes.iter().for_each(|it| tracker.hear_of(it.clone()));
     let (handle, options, proof_wanted) = (node.clone(), tracker.options().clone(), Arc::new(Notify::new()));
     let outlet = NodeOutlet::new(node.clone(), proof_wanted.clone(), Some(packer));
     tokio::join!(
         blocking(move || make_rounds(&handle, &outlet, tracker, &requests)),
         confirm_when_wanted(&node, &proof_wanted),
         pass_on_requests,
+        glance_when_written(writes, &ask),
         fail_looks_if_hung(looks, &options.folders),
         raise_if_hung(node.clone(), options.clone()),
     );
+}
+
+async fn glance_when_written(writes: Option<Writes>, watcher: &mpsc::Sender<Request>) {
+    while let Some(writes) = &writes
+        && writes.next().await.is_ok()
+    {
+        let (glancing, glanced) = oneshot::channel();
+        if watcher.send(Request::Glance(glancing)).is_err() {
+            return;
+        }
+        glanced.await.ok();
+        sleep(GLANCE_PAUSE).await;
+    }
 }
 
 /// It asks less and less often while the archives' answers leave something owed.
@@ -405,6 +429,7 @@ fn make_rounds(node: &Node, outlet: &NodeOutlet, mut tracker: Tracker, requests:
                 // A busy packer must not put the next look off, which notes the same.
                 Ok(Request::NotePacked) if ended_at.elapsed() >= pause => {}
                 Ok(Request::NotePacked) => _ = finish(node, node.unbroken(note_packed(outlet, &mut tracker))),
+                Ok(Request::Glance(_glancing)) => pulse::step(|| tracker.glance()),
                 Ok(Request::Look) => {}
                 Err(RecvTimeoutError::Timeout) => break,
                 Err(RecvTimeoutError::Disconnected) => return,

@@ -11,7 +11,7 @@ use blindmesh_seal::leaving_no_plaintext;
 use minicbor::{Decode, Encode};
 
 use super::database;
-use super::records::{SAMPLE_BYTES, is_line_end, is_row, is_separator, lines, words};
+use super::records::{PADDINGS, SAMPLE_BYTES, is_line_end, is_row, is_separator, lines, words};
 use super::source::Source;
 
 /// The last rows are looked for in so much of the file's end.
@@ -93,8 +93,8 @@ impl Stretch {
         leaving_no_plaintext(|| starts.any(|start| lens.iter().any(|&len| opens(start, len))))
     }
 
-    pub fn is_all_zeros(self) -> bool {
-        hash(&vec![0; self.len.into()]) == self.hash
+    pub fn is_padding(self) -> bool {
+        PADDINGS.into_iter().any(|byte| hash(&vec![byte; self.len.into()]) == self.hash)
     }
 
     pub fn is_in(self, file: &Source) -> io::Result<bool> {
@@ -148,7 +148,7 @@ impl Outline {
         database::count_of_commits(file).map(Self::Database)
     }
 
-    /// `used` leaves out any zeros at the end.
+    /// `used` leaves out any padding at the end.
     pub fn of_bytes(file: &Source, used: u64) -> io::Result<Self> {
         let half = used / 2;
         let opening = Stretch::of(file, half.min(SAMPLE_BYTES), SAMPLE_BYTES)?;

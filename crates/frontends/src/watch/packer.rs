@@ -104,7 +104,9 @@ impl Packer {
     /// `None` if its bytes are no longer those that the look saw.
     async fn pack(&self, piece: &mut Piece, turn: &tokio::sync::Mutex<()>) -> Result<Option<Saving>, Error> {
         let meta = piece.meta(&self.node.digest_key());
-        let (mut upload, mut reader) = (self.node.upload()?.of(&meta), piece.reader());
+        let upload = self.node.upload()?;
+        let upload = if piece.is_hurried { upload.hurried() } else { upload };
+        let (mut upload, mut reader) = (upload.of(&meta), piece.reader());
         let (mut own_turn, mut began) = (turn.lock().await, Instant::now());
         while !reader.is_done() {
             // Bytes that do not shrink would never let the other piece ask for a turn, or a shutdown end this.

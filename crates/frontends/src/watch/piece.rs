@@ -38,6 +38,10 @@ pub struct Piece {
     pub(super) more_follows: bool,
     /// Whether more of its file is likely to follow, with which it could be gathered.
     pub(super) is_of_a_stream: bool,
+    /// Whether it is of that or of a declared log, so that no later state of its file can stand for it.
+    pub(super) is_of_a_log: bool,
+    /// Whether earlier runs have ended before they could pack it, so that this one is to be quick about it.
+    pub(super) is_hurried: bool,
     /// Whether its size was taken from the allowance.
     pub(super) is_on_allowance: bool,
     /// Since when its file has had something to save.
@@ -136,12 +140,15 @@ impl Piece {
 
     /// Starts to read it.
     pub fn reader(&self) -> PieceReader {
-        let walk = (self.size() > 0).then(|| Walk::new(self.from, self.to.len));
-        PieceReader { bytes: self.bytes.clone(), to: self.to, walk }
+        PieceReader::new(self.bytes.clone(), self.from, self.to)
     }
 }
 
 impl PieceReader {
+    pub(super) fn new(bytes: Bytes, from: Fingerprint, to: Fingerprint) -> Self {
+        Self { bytes, to, walk: (to.len > from.len).then(|| Walk::new(from, to.len)) }
+    }
+
     /// Whether all of it has been read.
     pub fn is_done(&self) -> bool {
         self.walk.as_ref().is_none_or(Walk::is_done)

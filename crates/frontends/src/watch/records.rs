@@ -25,9 +25,11 @@ const LONG_LINE: usize = 256;
 /// So many rows of one form show what the next would have.
 const LIKE_ROWS: usize = 8;
 
+pub const PADDINGS: [u8; 2] = [0, 0xff];
+
 /// What a file's bytes show.
 pub struct Shape {
-    /// Its length without the zeros at its end, which a logger may have set aside to fill in.
+    /// Its length without the [padding](is_padding) at its end, which a logger may have set aside to fill in.
     pub used: u64,
     /// `None` if it is binary.
     encoding: Option<Encoding>,
@@ -57,7 +59,8 @@ const WIDE: [Encoding; 4] = [
 impl Shape {
     /// That of the first `len` bytes.
     pub fn of(file: &Source, len: u64) -> io::Result<Self> {
-        let used = search_back(file, BYTES, 0, len, |unit| unit != [0])?.unwrap_or(0);
+        let last = file.read(len.saturating_sub(1), 1)?.into_iter().find(is_padding);
+        let used = search_back(file, BYTES, 0, len, |unit| unit != [last.unwrap_or(0)])?.unwrap_or(0);
         let head = file.read(0, len.min(SAMPLE_BYTES).min(used.next_multiple_of(4)))?;
         let encoding = WIDE.into_iter().find(|it| it.is_that_of(&head)).unwrap_or(BYTES);
         let used = used.next_multiple_of(encoding.width as u64).min(len);
@@ -244,6 +247,11 @@ pub fn is_separator(byte: &u8) -> bool {
 /// A line's numbers and words, without what parts or quotes them.
 pub fn words(line: &[u8]) -> impl Iterator<Item = &[u8]> {
     line.split(|byte| byte.is_ascii() && !byte.is_ascii_alphanumeric()).filter(|word| !word.is_empty())
+}
+
+/// Room that is set aside has zeros, or on flash memory that has been erased, ones.
+pub fn is_padding(byte: &u8) -> bool {
+    PADDINGS.contains(byte)
 }
 
 pub fn is_line_end(byte: &u8) -> bool {

@@ -10,7 +10,7 @@ use std::path::Path;
 
 use blindmesh_seal::leaving_no_plaintext;
 
-use super::piece::Piece;
+use super::piece::PieceReader;
 use super::source::{Copy, Source};
 
 /// A file takes no further piece once it is this long. It goes when its last piece has been packed.
@@ -36,12 +36,12 @@ struct Stretch {
 
 impl Spool {
     /// `None` if its file no longer has the piece.
-    pub fn add(&mut self, piece: &Piece, folder: &Path) -> io::Result<Option<Spooled>> {
+    pub fn add(&mut self, mut reader: PieceReader, folder: &Path) -> io::Result<Option<Spooled>> {
         let (file, start) = match self.0.take().filter(|(_, len)| *len < FILE_BYTES) {
             Some(last) => last,
             None => (Copy::begin(folder)?.finish(), 0),
         };
-        let (mut reader, mut end, mut checksum) = (piece.reader(), start, 0);
+        let (mut end, mut checksum) = (start, 0);
         while !reader.is_done() {
             let Some(bytes) = reader.next_block()? else { return Ok(None) };
             checksum = checksum_after(checksum, &bytes);

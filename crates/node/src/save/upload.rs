@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use blindmesh_pack::BLOCK_BYTES;
+use blindmesh_pack::{BLOCK_BYTES, Effort};
 use blindmesh_roster::Role;
 use blindmesh_seal::{Awaited, Encryptor, LARGE_OBJECT_BYTES, Label, Priority};
 use blindmesh_store::outbox::{SavedBody, StagedWriter};
@@ -70,6 +70,13 @@ impl Upload {
         assert_eq!(self.size, 0, "it comes before the first write");
         let differ = |memos: &Arc<_>| Box::new(Differ::new(self.saver.clone(), Arc::clone(memos), meta));
         Self { differ: self.saver.memos().filter(|_| meta.part.is_some()).map(differ), ..self }
+    }
+
+    /// Has it packed as fast as a disk can take it, though it then shrinks less.
+    #[must_use]
+    pub fn hurried(self) -> Self {
+        assert_eq!(self.size, 0, "it comes before the first write");
+        Self { packer: Packer::new(self.saver.packs().then_some(Effort::Quick)), ..self }
     }
 
     /// Adds to the plaintext. After an error, the object cannot be finished.

@@ -159,6 +159,9 @@ pub struct Cursor {
     /// Whether its card has heard of another since its last part, which a further part is to say.
     #[cbor(n(60), default, skip_if = "is_false")]
     pub is_unvouched: bool,
+    /// The watcher's uptime in seconds, over all its starts, when its file was first seen with its stamp.
+    #[n(62)]
+    pub still_since_s: Option<u32>,
     /// When a look first found its file as it was last written. `None` if that was before this process began.
     #[cbor(skip)]
     pub seen_at: Option<Instant>,
@@ -260,6 +263,9 @@ pub struct Offered {
     /// If the same bytes are saved again, they get it again. Either part then leads on to the next, whichever has arrived.
     #[n(2)]
     pub mark: Option<Mark>,
+    /// Set if they wait to be packed, so that a crash has most likely come before they were saved.
+    #[n(3)]
+    pub is_unpacked: Option<bool>,
 }
 
 /// The last bytes of a file, while they wait to be saved.
@@ -351,11 +357,11 @@ impl Forerunner {
 
 impl Offered {
     pub fn of(file: Fingerprint) -> Self {
-        Self { len: file.len, digest: file.digest(&[0; 32]), mark: None }
+        Self { len: file.len, digest: file.digest(&[0; 32]), mark: None, is_unpacked: None }
     }
 
     pub fn is(self, file: Fingerprint) -> bool {
-        Self { mark: None, ..self } == Self::of(file)
+        Self { mark: None, is_unpacked: None, ..self } == Self::of(file)
     }
 }
 
@@ -408,6 +414,7 @@ impl Cursor {
             last_part_from: None,
             was_put_aside: false,
             is_unvouched: false,
+            still_since_s: None,
             seen_at: None,
             durable: None,
             durable_forerunner: None,
@@ -459,7 +466,10 @@ impl Cursor {
             is_announced,
             is_arriving,
             displaces: if follows_an_unsaved_file { Some(Displaces::Log) } else { self.displaces },
-            offered: self.offered.or(is_ahead.then(|| Offered::of(self.saved))),
+            offered: self
+                .offered
+                .or(is_ahead.then(|| Offered::of(self.saved)))
+                .map(|it| Offered { is_unpacked: is_ahead.then_some(true), ..it }),
             last_part_from: self.last_part_from.filter(|&it| it < saved.len),
             durable: None,
             ..self.clone()
@@ -500,10 +510,12 @@ impl Cursor {
             it.forerunner.iter_mut().for_each(|it| it.is_left_behind = false);
             it != self
         };
-        (it.last_part_from.take().is_some()
+        (it.still_since_s.take().is_some()
+            || it.last_part_from.take().is_some()
             || it.offered.as_mut().and_then(|it| it.mark.take()).is_some()
             || it.replicated.take().is_some()
             || it.written_before_its_wal.take().is_some()
+            || it.offered.as_mut().and_then(|it| it.is_unpacked.take()).is_some()
             || it.tables.take().is_some()
             || it.unended.take().is_some()
             || it.outline.take().is_some()

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use blindmesh_node::RowTime;
-use blindmesh_platform::files::Stat;
+use blindmesh_platform::files::{Stat, is_in_memory};
 
 use super::Scan;
 use crate::watch::cursors::{Cursor, LONG_BYTES, Origin};
@@ -18,12 +18,13 @@ use crate::watch::found::{Found, ToSave};
 use crate::watch::missed::Missed;
 use crate::watch::outline::Outline;
 use crate::watch::policy::Kind;
-use crate::watch::records::{Shape, is_named_for_rows};
+use crate::watch::records::{Shape, is_named_for_rows, is_padding};
 use crate::watch::source::Source;
 use crate::watch::tables::Tables;
 
 /// The most snapshots that one scan takes, since each is an open file until it is saved.
 const MAX_SNAPSHOTS: usize = 32;
+const SECTOR_BYTES: u64 = 512;
 /// The allowance is this at first, and at most.
 const MOST_ALLOWANCE: f64 = (16 << 20) as f64;
 /// It gains this much in the time that it takes a file to be finished.
@@ -126,10 +127,21 @@ impl Scan<'_> {
             cursor.snapshot_len.is_some() && (cursor.has_unsaved() || !cursor.is_announced);
         // A new cursor has the stamp of a file that nothing has looked into.
         let is_new = cursor.is_arriving && cursor.outline.is_none() && cursor.unended.is_none();
+        let since_s = cursor
+            .still_since_s
+            .filter(|&it| cursor.stamp == stamp && !cursor.is_gone && it <= self.uptime_s.end);
+        // Both ends of that were rounded down.
+        since_s.inspect(|it| {
+            found.note_still_before(Duration::from_secs(
+                self.uptime_s.start.saturating_sub(*it).saturating_sub(1).into(),
+            ))
+        });
+        let awaits_finish = self.options.delete || cursor.saved.len < stamp.len;
+        let still_since_s = since_s.or(awaits_finish.then_some(self.uptime_s.end));
         let is_as_it_was = cursor.stamp == stamp && !is_new && !cursor.is_gone && !cursor.is_overwritten;
         if is_as_it_was && !needs_a_snapshot && !found.is_due(cursor.is_unchecked) {
             // One that was read from its slot does not know its card.
-            self.cursors.update(number, |it| it.stamp = stamp);
+            self.cursors.update(number, |it| (it.stamp, it.still_since_s) = (stamp, still_since_s));
             found.to_save = if cursor.snapshot_len.is_some() { ToSave::Nothing } else { ToSave::Bytes };
             return Ok(true);
         }
@@ -151,7 +163,9 @@ impl Scan<'_> {
             (file, snapshot_len) = (snapshot.source.clone(), Some(snapshot.len));
             found.to_save = ToSave::Snapshot(snapshot);
             to_save = found.to_save.clone();
-        } else if self.leaves_rows_behind(number, &cursor, &file)? {
+        } else if self.leaves_rows_behind(number, &cursor, &file)?
+            || self.has_replaced_its_remnant(number, &cursor, name, &file)?
+        {
             return Ok(false);
         } else if !found.has_rows && found.holds_still() {
             // A store through a memory map moves the file's stamp only if its page was clean. If this fails,
@@ -176,6 +190,8 @@ impl Scan<'_> {
         }
         if is_whole {
             found.note_compared();
+            found.is_in_memory =
+                !found.is_short() && self.folder.place(name).run(is_in_memory).unwrap_or(false);
         }
         let outline = match cursor.outline {
             None if cursor.saved.len > 0 => Some(outline_of(&cursor, name, &file, snapshot_len.is_some())?),
@@ -190,18 +206,30 @@ impl Scan<'_> {
             && snapshot_len.is_none()
             && (stamp.was_written_since(cursor.stamp) || self.has_been_away(name, found, &cursor));
         let has_shrunk = stamp.len < cursor.stamp.len && snapshot_len.is_none();
+        let is_checked = is_whole && found.is_settled() && !self.may_be_filled_unseen(name, &file, found)?;
         self.cursors.update(number, |cursor| {
-            cursor.tables = tables;
+            (cursor.tables, cursor.still_since_s) = (tables, still_since_s);
             (cursor.is_repeated, cursor.written_before_its_wal) = (false, written_before_its_wal);
             if stamp.len != cursor.stamp.len || stamp.was_written_since(cursor.stamp) {
                 cursor.seen_at = Some(self.now);
             }
             cursor.is_announced &= !(is_rewritten || has_shrunk || cursor.is_gone);
             (cursor.is_gone, cursor.outline, cursor.snapshot_len) = (false, outline, snapshot_len);
-            (cursor.stamp, cursor.is_unchecked) = (stamp, !(is_whole && found.is_settled()));
+            (cursor.stamp, cursor.is_unchecked) = (stamp, !is_checked);
         });
         found.to_save = to_save;
         Ok(true)
+    }
+
+    /// A small logger sets a file aside, and then writes its sectors directly while the card is away. That moves no stamp, so
+    /// such a file is compared whenever its card has come back.
+    fn may_be_filled_unseen(&self, name: &str, file: &Source, found: &Found) -> io::Result<bool> {
+        let len = found.stamp.len;
+        Ok(len >= SECTOR_BYTES
+            && !found.is_database
+            && self.folder.may_be_unmounted(name)
+            && (len.is_multiple_of(SECTOR_BYTES)
+                || file.read(len - SECTOR_BYTES, SECTOR_BYTES)?.iter().all(is_padding)))
     }
 
     /// Whether the last change to its folder, while no look saw that, was to give it back its name. A new time of change

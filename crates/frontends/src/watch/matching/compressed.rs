@@ -7,17 +7,18 @@ use std::io::{self, Read};
 use blindmesh_seal::{Displaces, leaving_no_plaintext};
 
 use super::following::MAX_CANDIDATES;
-use super::{Matcher, Remnant, Scan};
+use super::{Matcher, Scan};
 use crate::watch::cursors::{Cursor, Merge, Origin, hash_name};
 use crate::watch::fingerprint::Fingerprint;
 use crate::watch::found::{Found, ToSave};
+use crate::watch::kept::{Ending, Remnant};
 use crate::watch::outline::{Outline, Stretch};
-use crate::watch::piece::Bytes;
+use crate::watch::piece::{Bytes, PieceReader};
 use crate::watch::records::{SAMPLE_BYTES, is_line_end, unrotated};
 use crate::watch::source::{Scrap, Source};
 use crate::watch::unpacking::Compression;
 
-/// A copy that has more than this beyond what is saved of its log is saved as it is. That much is held in memory.
+/// A copy that has more than this beyond what is saved of its log is saved as it is. That much of one is in memory at a time.
 const MAX_UNSAVED_BYTES: u64 = 2 << 20;
 
 impl Matcher {
@@ -87,8 +88,11 @@ impl Matcher {
             }
             file.to_save = ToSave::Nothing;
             if let Some(remnant) = unsaved {
+                let Remnant { from, to, .. } = remnant;
+                let copy = scan.remnants.copy(PieceReader::new(remnant.copy, from, to), to.len - from.len);
+                let Some(copy) = scan.trouble.attempt(name, copy) else { continue };
                 scan.handles.close(number);
-                remnants.extend(self.save_remnant(scan, number, remnant));
+                remnants.extend(self.save_remnant(scan, number, Remnant { copy, ..remnant }));
             } else {
                 let noted = scan.note_copy(own, number, name, file);
                 scan.trouble.attempt(name, noted);
@@ -185,7 +189,7 @@ impl Matcher {
                 && let Some(to) = Fingerprint::of_stream(compression.unpack(copy, false)?, from.len + more)?
             {
                 let (name, copy) = (unrotated(stem).to_owned(), Bytes::Only(Scrap::of(unsaved)?));
-                return Ok(Some((number, Some(Remnant::of_rows(name, from, to, copy)))));
+                return Ok(Some((number, Some(Remnant { name, from, to, copy, ending: Ending::Ended }))));
             }
         }
         Ok(None)

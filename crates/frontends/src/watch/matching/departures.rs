@@ -127,7 +127,12 @@ impl Matcher {
     }
 
     /// Notes which files have gone, and forgets those that are past hope.
-    pub(super) fn retire(&mut self, scan: &mut Scan, found: &BTreeMap<String, Found>) {
+    pub(super) fn retire(
+        &mut self,
+        scan: &mut Scan,
+        found: &BTreeMap<String, Found>,
+        last_look: &BTreeMap<String, Found>,
+    ) {
         let waiting: HashSet<_> =
             found.iter().filter(|(_, it)| it.number.is_none()).map(|(it, _)| hash_name(it)).collect();
         let before = std::mem::take(&mut self.missing);
@@ -145,6 +150,9 @@ impl Matcher {
                 // One look shows nothing. A logger may delete a file and make it again, and a listing may miss one
                 // that is being moved.
                 (None, name) => {
+                    if name.is_none() && !scan.is_partial {
+                        self.tell_of_missed(scan, number, last_look);
+                    }
                     scan.cursors.update(number, |cursor| cursor.is_gone = name.is_none());
                     self.missing.insert(number, scan.now);
                     continue;
@@ -160,12 +168,15 @@ impl Matcher {
             let waits = is_nameless && is_recent && cursor.is_log() && may_wait > 0;
             may_wait -= usize::from(waits);
             let may_be_written = scan.may_still_be_written(number, cursor.is_log() && is_recent);
+            if scan.trouble.gone.is_none() && !scan.is_partial {
+                self.tell_of_missed(scan, number, last_look);
+            }
             scan.cursors.update(number, |cursor| cursor.is_gone = true);
             if !may_be_written {
                 scan.handles.close(number);
             }
             let has_room = !is_nameless || waits || !scan.cursors.are_many();
-            if is_recent && has_room || may_be_written {
+            if is_recent && (has_room || scan.remnants.get(number).is_some()) || may_be_written {
                 self.missing.insert(number, since);
             } else if is_nameless {
                 scan.cursors.remove(number);

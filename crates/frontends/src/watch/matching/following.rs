@@ -350,6 +350,7 @@ impl Scan<'_> {
         let opening = cursor.outline.and_then(Outline::opening).filter(|it| it.end > 0);
         Ok(opening.map_or(Ok(true), |it| it.is_in(file))?
             && cursor.is_start_of(file, true)?
+            && !(cursor.fits_any_log() && self.lacks_its_remnant(number, cursor, file)?)
             && !self.leaves_rows_behind(number, cursor, file)?)
     }
 

@@ -18,6 +18,7 @@ mod remnants;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::io;
+use std::ops::Range;
 use std::path::Path;
 use std::time::Instant;
 
@@ -27,7 +28,6 @@ pub use self::checking::Allowance;
 use self::following::Move;
 use self::labels::Label;
 use self::merging::carry_long_parts;
-pub use self::remnants::Remnant;
 use super::Options;
 use super::cards::Folder;
 use super::cursors::{Cursor, Cursors, Merge, NameHash, Origin, hash_name};
@@ -35,11 +35,11 @@ use super::files::Stamp;
 use super::found::{Found, ToSave};
 use super::handles::Handles;
 use super::identity::Identities;
+use super::kept::Remnants;
 use super::missed::Missed;
 use super::outline::Outline;
-use super::piece::MAX_PART_BYTES;
 use super::presence::Presence;
-use super::records::{Shape, is_named_for_rows};
+use super::records::{SAMPLE_BYTES, Shape, is_named_for_rows, is_padding, is_row, lines};
 use super::sides::SideFiles;
 use super::source::Source;
 use super::tracker::Queue;
@@ -57,11 +57,10 @@ pub struct Matcher {
     awaited: BTreeSet<u64>,
     /// The names of its strangers that begin with all of a deleted file, perhaps by chance, each with that file.
     twins: BTreeMap<String, u64>,
-    remnants: BTreeMap<u64, Remnant>,
     /// The last stretches into which files were merged, each with its file.
     taken: VecDeque<(u64, Merge)>,
-    /// The logs that this look has found begun again, though their last parts may say that more follows. Each has its name.
-    cut_short: Vec<(u64, String)>,
+    /// The logs that this look has found begun again, each with its name.
+    begun_again: BTreeMap<u64, String>,
 }
 
 /// What one scan works on.
@@ -77,8 +76,11 @@ pub struct Scan<'a> {
     pub handles: &'a mut Handles,
     pub trouble: &'a mut Trouble,
     pub missed: &'a mut Missed,
+    pub remnants: &'a mut Remnants,
     pub entropy: &'a mut dyn Entropy,
     pub now: Instant,
+    /// The uptime over all starts, from this one until now.
+    pub uptime_s: Range<u32>,
     pub has_allowance: bool,
     /// Whether some files were left for the next scan.
     pub is_partial: bool,
@@ -107,6 +109,7 @@ impl Matcher {
         before: &BTreeMap<String, Found>,
     ) {
         scan.forget_merged();
+        self.begun_again.clear();
         self.unclaimed = scan.cursors.iter().map(|(number, _)| number).collect();
         self.pair(scan, found);
         carry_long_parts(found, before, scan.cursors);
@@ -119,7 +122,7 @@ impl Matcher {
         self.save_remnants(scan, found);
         self.end_cut_short(scan, found);
         self.empty_side_files(scan, found);
-        self.retire(scan, found);
+        self.retire(scan, found, before);
     }
 
     /// Gives a cursor only to each file that is still the one which had its name. It decides nothing of any other.
@@ -156,9 +159,13 @@ impl Matcher {
         strangers.sort_by_key(|it| it.former.is_none());
         self.twins.clear();
         // A file that has moved is displaced by nothing, so all moves are found before any name is taken.
-        let moves = Vec::from_iter(strangers.iter().map(|it| self.find_move(scan, it)));
-        self.follow_into_copies(scan, &mut kept);
         let mut placed_files = Identities::from_iter(kept.iter().map(|(_, found)| found.stamp.file));
+        // A second link to a file that goes on is no other's copy, though it begins with that one's header.
+        let is_a_link = |it: &Stranger| it.former.is_none() && placed_files.may_have(it.found.stamp.file);
+        let moves =
+            strangers.iter().map(|it| if is_a_link(it) { Ok(None) } else { self.find_move(scan, it) });
+        let moves = Vec::from_iter(moves);
+        self.follow_into_copies(scan, &mut kept);
         let mut strangers = Vec::from_iter(strangers.into_iter().zip(moves));
         self.put_lasting_links_first(&mut strangers);
         for (mut stranger, moved) in strangers {
@@ -245,9 +252,12 @@ impl Matcher {
                 if moved.is_none() && self.end_before_the_fold(scan, number, name, stranger.found) {
                     return Ok(());
                 }
-                self.remnants.remove(&number);
-            } else if old.rows().is_some() && old.has_unsaved() && old.saved.len >= MAX_PART_BYTES / 2 {
-                self.cut_short.push((number, name.to_owned()));
+                scan.remnants.forget(number);
+            } else {
+                self.begun_again.insert(number, name.to_owned());
+            }
+            if old.stamp == stamp && stranger.found.has_paused() {
+                stranger.found.note_unstamped_change();
             }
             self.displace(scan, number, stamp, displaces);
         }
@@ -290,7 +300,7 @@ impl Matcher {
         }
         // It may yet be written to, or turn up as a copy, or among the files that were left for the next scan.
         let may_turn_up = !was_gone && (displaces != Displaces::Version || scan.is_partial);
-        if may_turn_up || scan.handles.get(number).is_some() {
+        if may_turn_up || scan.handles.get(number).is_some() || scan.remnants.get(number).is_some() {
             scan.cursors.update(number, |cursor| {
                 cursor.name = None;
                 if is_in_place {
@@ -353,18 +363,27 @@ impl Scan<'_> {
     }
 }
 
-/// Whether the file may be in the midst of being written again, so that what it lacks now shows nothing.
+/// Whether the file may be in the midst of being written again, so that what it lacks now shows nothing. Nothing is kept of
+/// it meanwhile, so it must show no row of its own.
 fn is_too_soon(old: &Cursor, new: &Found, file: &Source, displaces: Displaces) -> io::Result<bool> {
-    let is_overwritten = displaces == Displaces::Version;
+    let (is_overwritten, len) = (displaces == Displaces::Version, new.stamp.len);
     if old.is_gone || new.has_paused() || new.is_overdue() || new.is_database {
         return Ok(false);
     }
-    if is_overwritten && (old.rows().is_none() || new.stamp.len >= old.saved.len) {
+    if is_overwritten && (old.rows().is_none() || len >= old.saved.len) {
         return Ok(false);
     }
-    let begins_alike = old.outline.and_then(Outline::opening).map_or(Ok(false), |it| it.is_in(file))?;
-    let may_be_unfinished = begins_alike || !is_overwritten && new.stamp.is_of_the_same_file(old.stamp);
-    Ok(new.stamp.len == 0 || may_be_unfinished && !new.was_put_off)
+    if len == 0 || new.was_put_off || len >= old.known_len() {
+        return Ok(len == 0);
+    }
+    let Some(opening) = old.outline.and_then(Outline::opening) else { return Ok(false) };
+    let is_open = || file.has_a_writer() == Some(true);
+    if opening.is_in(file)? {
+        return Ok(!old.may_recur() || is_open());
+    }
+    let has_no_row = || Ok(old.rows().is_some() && !lines(&file.read(0, SAMPLE_BYTES)?).any(is_row));
+    let may_be_its_start = !is_overwritten && len < opening.end && new.stamp.is_of_the_same_file(old.stamp);
+    if may_be_its_start && !is_open() { has_no_row() } else { Ok(may_be_its_start) }
 }
 
 /// The cursor of a new file, with what the last one of its name shows of when to save it.
@@ -395,7 +414,8 @@ fn next_after(stranger: &Stranger, file: &Source, displaces: Displaces) -> io::R
     // A recording whose header counts its samples, or one that is filled in, grows by being rewritten.
     let is_recording = match former.outline {
         Some(Outline::Bytes { last, .. }) => {
-            is_edited()? && (former.has_grown || file.read(last.end, 64)?.iter().any(|&byte| byte != 0))
+            is_edited()?
+                && (former.has_grown || file.read(last.end, 64)?.iter().any(|byte| !is_padding(byte)))
         }
         _ => false,
     };

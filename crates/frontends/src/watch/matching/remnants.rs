@@ -1,97 +1,92 @@
-//! The last bytes of a file, kept in case it is truncated, or leaves unopened, before they may be saved.
+//! What was seen of a file that has gone, and is not saved. It is saved from its remnant, or else an alert tells of it.
 
 use std::collections::BTreeMap;
 use std::io;
-use std::ops::Range;
 
-use blindmesh_seal::aside_name;
+use blindmesh_seal::{Displaces, aside_name};
 
 use super::{Matcher, Scan};
-use crate::watch::cursors::{Cursor, Origin, hash_name};
-use crate::watch::fingerprint::Fingerprint;
+use crate::watch::cursors::{Cursor, Unended, hash_name};
 use crate::watch::found::{Found, SETTLING, ToSave};
+use crate::watch::kept::{Ending, Remnant};
 use crate::watch::missed::Missed;
-use crate::watch::piece::Bytes;
-use crate::watch::records::{SAMPLE_BYTES, Shape, lines, words};
-use crate::watch::source::{Scrap, Source};
+use crate::watch::piece::MAX_PART_BYTES;
+use crate::watch::policy::Kind;
+use crate::watch::records::Shape;
+use crate::watch::source::Source;
 
-/// Each takes about 300 bytes of memory, beside its row.
-const MAX_REMNANTS: usize = 16_384;
-
-/// The bytes of a file between two fingerprints.
-#[derive(Clone)]
-pub struct Remnant {
-    pub(super) name: String,
-    pub(super) from: Fingerprint,
-    pub(super) to: Fingerprint,
-    pub(super) copy: Bytes,
-    /// Otherwise they may be half a row, and are saved only once no copy of their file has turned up.
-    pub(super) is_whole: bool,
-    pub(super) is_closed: bool,
-    /// Whether it is a line with no ending, and whether that looks like half a row.
-    is_unended: bool,
-    is_torn: bool,
-}
+/// A cursor keeps only the hash of its name.
+const UNNAMED: &str = "a file that has gone";
 
 impl Remnant {
-    /// That of whole rows, which are in this copy.
-    pub fn of_rows(name: String, from: Fingerprint, to: Fingerprint, copy: Bytes) -> Self {
-        Self { name, from, to, copy, is_whole: true, is_closed: true, is_unended: false, is_torn: false }
-    }
-
     /// Readers are told of a log's unended line, however whole it looks. A table that is written at once often has one.
     fn to_save(&self, cursor: &Cursor) -> ToSave {
-        ToSave::Remnant {
-            bytes: self.copy.clone(),
-            to: self.to,
-            is_torn: self.is_torn || !self.is_whole || self.is_unended && cursor.has_grown,
-        }
+        let is_torn = match self.ending {
+            Ending::Ended => false,
+            Ending::Unended { is_whole, is_torn } => is_torn || !is_whole || cursor.has_grown,
+        };
+        ToSave::Remnant { bytes: self.copy.clone(), to: self.to, is_torn }
     }
+}
 
-    /// That of a last line with no ending. To be whole, it must have as many words as the line before, and
-    /// two of three signs: its last word is no shorter, its logger has closed the file, and the last such line `was_whole`.
-    pub fn of_last_row(
+impl Scan<'_> {
+    /// Whether other readings have taken the place of those that a table had after all that is saved of it. It is then another
+    /// table. In a log that grows, they would be a correction or a new closing line.
+    pub(super) fn has_replaced_its_remnant(
+        &self,
+        number: u64,
+        cursor: &Cursor,
         name: &str,
         file: &Source,
-        saved: Fingerprint,
-        row: Range<u64>,
-        was_whole: bool,
-    ) -> io::Result<Option<Self>> {
-        if row.end - row.start > SAMPLE_BYTES {
-            return Ok(None);
+    ) -> io::Result<bool> {
+        let has_just_moved = cursor.is_arriving && cursor.is_rotated;
+        let declared = self.options.policy.kind_of(name);
+        if cursor.has_grown
+            || has_just_moved
+            || declared.map_or(!cursor.is_owed_its_end(), |it| it != Kind::Log)
+        {
+            return Ok(false);
         }
-        let before = file.read(row.start.saturating_sub(SAMPLE_BYTES), row.start.min(SAMPLE_BYTES))?;
-        let bytes = file.read(row.start, row.end - row.start)?;
-        let Some(line) = lines(&before).next_back() else { return Ok(None) };
-        let last_len = |line| words(line).last().map(<[u8]>::len);
-        let is_closed = file.has_a_writer() != Some(true);
-        let signs = [last_len(&bytes) >= last_len(line), is_closed, was_whole];
-        let has_each_word = words(&bytes).count() >= words(line).count();
-        let is_whole = has_each_word && signs.into_iter().filter(|&it| it).count() >= 2;
-        let ends = saved.extend(file, row.start)?.zip(saved.extend(file, row.end)?);
-        let is_unchanged = file.read(row.start, row.end - row.start + 1)? == bytes;
-        let Some((from, to)) = ends.filter(|_| is_unchanged) else { return Ok(None) };
-        Ok(Some(Self {
-            name: name.to_owned(),
-            from,
-            to,
-            copy: Bytes::Only(Scrap::of(bytes)?),
-            is_whole,
-            is_closed,
-            is_unended: true,
-            is_torn: Shape::of(file, row.end)?.ends_in_half_a_row(file)?,
-        }))
+        let is_a_table = || {
+            let is_kept = self.remnants.get(number).is_some();
+            io::Result::Ok(
+                is_kept
+                    || declared.is_some()
+                        && cursor.forerunner.is_none()
+                        && Shape::of(file, file.stat()?.len)?.is_text(),
+            )
+        };
+        Ok(self.lacks_its_remnant(number, cursor, file)? && is_a_table()?)
+    }
+
+    /// Whether a file lacks the bytes that were seen after all that this cursor has saved.
+    pub(super) fn lacks_its_remnant(&self, number: u64, cursor: &Cursor, file: &Source) -> io::Result<bool> {
+        let is_a_line = |it: &Unended| it.tail.end > cursor.saved.len && !it.tail.is_padding();
+        let has_it = match self.remnants.get(number).filter(|it| it.from == cursor.saved) {
+            Some(remnant) => remnant.to.matches_end(file),
+            // A restart has forgotten the line, though not its hash.
+            None => cursor.unended.filter(is_a_line).map_or(Ok(true), |it| it.tail.is_in(file)),
+        };
+        Ok(!has_it?)
+    }
+}
+
+impl Cursor {
+    /// Whether its remnant is to be saved before it is folded. A file that is written whole may have been seen in the midst of that.
+    fn is_owed_its_end(&self) -> bool {
+        self.is_announced && self.saved.len > 0 && !self.ends_open
+    }
+
+    /// Whether a look has seen bytes of its file that are neither saved nor padding.
+    fn lacks_seen_bytes(&self) -> bool {
+        let has_more =
+            self.known_len() < self.stamp.len && !self.unended.is_some_and(|it| it.tail.is_padding());
+        let was_unpacked = self.offered.is_some_and(|it| it.len > self.saved.len && it.is_unpacked.is_some());
+        self.snapshot_len.is_none() && (has_more || was_unpacked)
     }
 }
 
 impl Matcher {
-    pub fn keep_remnant(&mut self, number: u64, remnant: Option<Remnant>) {
-        self.remnants.remove(&number);
-        if self.remnants.len() < MAX_REMNANTS {
-            self.remnants.extend(remnant.map(|it| (number, it)));
-        }
-    }
-
     /// Has the unended line of a file saved first, if the one that has its name is about to fold it. Says whether there is one.
     pub(super) fn end_before_the_fold(
         &mut self,
@@ -100,12 +95,13 @@ impl Matcher {
         name: &str,
         found: &mut Found,
     ) -> bool {
-        let Some((remnant, cursor)) = self.remnants.remove(&number).zip(scan.cursors.get(number)) else {
+        let Some((remnant, cursor)) = scan.remnants.get(number).zip(scan.cursors.get(number)) else {
             return false;
         };
-        // A file that is written whole may have been seen in the midst of that.
-        let is_owed = cursor.is_announced && cursor.saved == remnant.from && cursor.saved.len > 0;
-        if !is_owed || cursor.ends_open || scan.options.policy.is_overwritten(name) {
+        if cursor.saved != remnant.from
+            || !cursor.is_owed_its_end()
+            || scan.options.policy.is_overwritten(name)
+        {
             return false;
         }
         self.claim(Some(number), found);
@@ -115,25 +111,21 @@ impl Matcher {
 
     /// Adds to `found` those of the files that have gone or been displaced, and that can no longer be read.
     pub(super) fn save_remnants(&mut self, scan: &mut Scan, found: &mut BTreeMap<String, Found>) {
-        self.remnants.retain(|&number, remnant| {
-            let goes_on = |it: &Cursor| it.saved == remnant.from && it.origin != Origin::Lost;
-            scan.cursors.has(number) && scan.cursors.get(number).is_none_or(goes_on)
-        });
-        let unread = self
+        scan.remnants.forget_the_spent(scan.cursors);
+        let unread = scan
             .remnants
             .iter()
-            .filter(|&(&it, _)| self.unclaimed.contains(&it) && scan.handles.get(it).is_none());
-        for (number, remnant) in Vec::from_iter(unread.map(|(&number, it)| (number, it.clone()))) {
+            .filter(|&(it, _)| self.unclaimed.contains(&it) && scan.handles.get(it).is_none());
+        for (number, remnant) in Vec::from_iter(unread.map(|(number, it)| (number, it.clone()))) {
             let Some(cursor) = scan.cursors.get(number).filter(|it| it.merge.is_none()) else { continue };
             let aside = hash_name(&aside_name(&remnant.name, number));
             if cursor.name.is_none_or(|name| name == aside) {
                 let may_turn_up = self.awaited.contains(&number)
                     || self.missing.get(&number).is_none_or(|&since| scan.now - since < SETTLING);
-                if remnant.is_whole || !may_turn_up {
+                if remnant.is_whole() || !may_turn_up {
                     found.extend(self.save_remnant(scan, number, remnant));
                 }
-            } else if (remnant.is_whole || remnant.is_closed) && cursor.name == Some(hash_name(&remnant.name))
-                && cursor.stamp.len == remnant.to.len
+            } else if cursor.name == Some(hash_name(&remnant.name))
                 && self.missing.contains_key(&number)
                 // A card that has dropped out may bring the file back.
                 && !(scan.may_lack_files || scan.trouble.gone.is_some())
@@ -149,20 +141,42 @@ impl Matcher {
 
     /// Gives a last part to each log whose rest will never come, or readers would wait for that for ever.
     pub(super) fn end_cut_short(&mut self, scan: &mut Scan, found: &mut BTreeMap<String, Found>) {
-        for (number, name) in std::mem::take(&mut self.cut_short) {
+        for (number, name) in self.begun_again.clone() {
             let is_past_reading = self.unclaimed.contains(&number) && scan.handles.get(number).is_none();
-            let Some(log) = scan
-                .cursors
-                .get(number)
-                .filter(|it| is_past_reading && it.merge.is_none() && it.has_parts_of_its_own())
-            else {
-                continue;
-            };
-            if log.stamp.len - log.saved.len > SAMPLE_BYTES {
-                scan.missed.note(&name, Missed::ROWS, scan.now);
+            let may_promise_more =
+                |it: &Cursor| it.rows().is_some() && it.has_unsaved() && it.saved.len >= MAX_PART_BYTES / 2;
+            let is_cut_short =
+                |it: &Cursor| may_promise_more(it) && it.merge.is_none() && it.has_parts_of_its_own();
+            if is_past_reading && scan.cursors.get(number).is_some_and(is_cut_short) {
+                self.tell_of_missed(scan, number, &BTreeMap::new());
+                let name = aside_name(&name, number);
+                found.extend(self.save_as(scan, number, &name, ToSave::OnlyItsName).map(|it| (name, it)));
             }
-            let name = aside_name(&name, number);
-            found.extend(self.save_as(scan, number, &name, ToSave::OnlyItsName).map(|it| (name, it)));
+        }
+    }
+
+    /// Call it as a cursor's file is taken to have gone. It tells of a log that had bytes which nothing has any more.
+    pub(super) fn tell_of_missed(&self, scan: &mut Scan, number: u64, before: &BTreeMap<String, Found>) {
+        let Some(cursor) = scan.cursors.get(number).filter(|it| !it.is_gone && it.lacks_seen_bytes()) else {
+            return;
+        };
+        if cursor.merge.is_some() || scan.handles.get(number).is_some() || scan.remnants.get(number).is_some()
+        {
+            return;
+        }
+        let last_listed = || before.iter().find(|(_, it)| it.number == Some(number)).map(|(name, _)| name);
+        let name = self.begun_again.get(&number).or_else(last_listed);
+        let is_a_log = match name.and_then(|it| scan.options.policy.kind_of(it)) {
+            Some(kind) => kind == Kind::Log,
+            None => {
+                // With no name, nothing says that it was not declared one.
+                (cursor.has_grown || cursor.rows().is_some() || name.is_none() && cursor.unended.is_some())
+                    && cursor.displaces() != Displaces::Version
+                    && !cursor.is_declared_overwritten
+            }
+        };
+        if is_a_log {
+            scan.missed.note(name.map_or(UNNAMED, String::as_str), Missed::ROWS, scan.now);
         }
     }
 

@@ -253,6 +253,7 @@ fn the_fullest_cursor_fits_its_slot_and_keeps_all_but_its_hints() {
         written_before_its_wal: Some(u64::MAX),
         last_part_from: Some(far),
         was_put_aside: true,
+        still_since_s: Some(u32::MAX),
         seen_at: None,
         durable: None,
         durable_forerunner: None,
@@ -305,6 +306,7 @@ fn the_fullest_cursor_fits_its_slot_and_keeps_all_but_its_hints() {
     assert_eq!(
         *kept,
         Cursor {
+            still_since_s: None,
             last_part_from: None,
             written_before_its_wal: None,
             unended: None,

@@ -7,6 +7,7 @@ mod crashes;
 mod crowds;
 mod databases;
 mod deleting;
+mod keeping;
 mod labels;
 mod leaving;
 mod merging;

@@ -5,7 +5,7 @@ use crate::watch::round::Packed;
 
 impl Logger {
     /// A round beside a packer that gets nothing done. Returns what it alerts of.
-    fn look_alone(&mut self) -> String {
+    pub(super) fn look_alone(&mut self) -> String {
         let pieces = self.scan();
         let (pieces, later) = self.tracker.sort_out(pieces);
         let later = self.tracker.spool(later);
@@ -16,7 +16,7 @@ impl Logger {
         std::mem::take(self.tracker.trouble()).to_string()
     }
 
-    fn pack_all(&mut self) {
+    pub(super) fn pack_all(&mut self) {
         while let Some(piece) = self.packing.pop() {
             let outcome = self.save(piece.clone()).map_or(Packed::Unreadable(None), |it| Packed::At(it.1));
             self.tracker.note_packed(vec![(piece, outcome)], self.now);
@@ -25,7 +25,7 @@ impl Logger {
     }
 
     /// Rounds that leave the packer time for all, and raise no alert.
-    fn let_all_be_packed(&mut self) {
+    pub(super) fn let_all_be_packed(&mut self) {
         for _ in 0..8 {
             assert_eq!(self.look_alone(), "");
             self.pack_all();

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use blindmesh_platform::files::{Stat, wait_for_writes};
@@ -13,7 +14,8 @@ use crate::watch::cursors::{Cursor, Offered, Origin, Unended};
 use crate::watch::files::Stamp;
 use crate::watch::fingerprint::Fingerprint;
 use crate::watch::found::{Found, ToSave};
-use crate::watch::matching::{Remnant, random};
+use crate::watch::kept::Ending;
+use crate::watch::matching::random;
 use crate::watch::outline::{Outline, Stretch};
 use crate::watch::piece::{Bytes, MAX_PART_BYTES, Piece};
 use crate::watch::policy::Kind;
@@ -26,6 +28,8 @@ const MAX_PIECES: usize = 16_384;
 /// Once a scan has taken this much, it leaves the files that have more than a little for the next, which comes at once.
 const SCAN_BYTES: u64 = 2 * MAX_PART_BYTES;
 const LITTLE_BYTES: u64 = 256 << 10;
+/// A smaller piece is packed within any boot.
+const HURRIED_BYTES: u64 = 4 << 20;
 
 /// The time of day. It is read once, so it can jump only between two runs.
 #[derive(Default)]
@@ -53,7 +57,7 @@ enum Tail {
     None,
     Unchanged,
     Grown,
-    /// They were zeros.
+    /// They were padding.
     Filled,
     Overwritten,
 }
@@ -112,7 +116,8 @@ impl Tracker {
                     continue;
                 }
                 ToSave::Remnant { bytes, to, is_torn } => {
-                    let piece = Piece { bytes, ..self.piece(name, number, &cursor, found, to) };
+                    let piece =
+                        Piece { bytes, is_of_a_log: true, ..self.piece(name, number, &cursor, found, to) };
                     let piece = self.offer(piece, cursor.outline);
                     let after = if is_torn { Marks::of_half_a_row(piece.after) } else { piece.after };
                     Ok(Some(Piece { after, ..piece }))
@@ -217,9 +222,14 @@ impl Tracker {
         };
         let (Cut { end, is_rows, ends_a_line, only_grows }, Uncut { shape, tail, .. }) =
             (uncut.cut()?, &uncut);
+        let (is_new_in_a_log, is_declared_a_log) =
+            (uncut.is_new_in_a_log(), uncut.declared == Some(Kind::Log));
         let is_all_one_line = !shape.has_any_line();
         let since_s = match cursor.unended {
-            Some(it) if *tail == Tail::Unchanged || *tail == Tail::Grown && is_all_one_line => {
+            // Padding stays as it is while rows are filled in before it.
+            Some(it)
+                if *tail == Tail::Unchanged && end.is_none() || *tail == Tail::Grown && is_all_one_line =>
+            {
                 it.since_s.min(now_s)
             }
             _ => now_s,
@@ -242,12 +252,10 @@ impl Tracker {
         });
         found.has_rows = is_rows;
         found.unended_row = is_unended.then_some(len - left..used);
-        if is_rows && left > 0 && used == len && !found.holds_still() {
-            let next = cursor.unended.map_or(Ok(Vec::new()), |it| file.read(it.tail.end, 1))?;
-            let was_whole = next.iter().any(is_line_end);
-            let row = Remnant::of_last_row(name, &file, from, len - left..len, was_whole);
-            // On a full card the other rows are still worth saving.
-            self.matcher.keep_remnant(number, row.unwrap_or_default());
+        let row = len - left..used;
+        if is_rows && !row.is_empty() && used - from.len <= MAX_PART_BYTES {
+            // On a full card the other rows are still worth saving. An alert tells of this one if it goes.
+            let _ = self.keep_last_row((number, name), cursor, &file, row);
         }
         let Some(end) = end else { return Ok(None) };
         // Few loggers do this, and a power cut would otherwise take rows from the file that readers have had. The rows
@@ -259,7 +267,7 @@ impl Tracker {
         let now = Stamp::of(&file)?;
         let has_only_grown = only_grows && now.is_of_the_same_file(found.stamp) && now.len >= len;
         let Some(to) = to.filter(|_| now == found.stamp || has_only_grown) else { return Ok(None) };
-        let is_on_allowance = !only_grows && !found.holds_still();
+        let is_on_allowance = !only_grows && !found.holds_still() && !is_new_in_a_log;
         if is_on_allowance {
             self.allowance.spend(end - from.len);
         }
@@ -267,14 +275,22 @@ impl Tracker {
         let is_added = ends_a_line || !is_rows || *tail == Tail::Grown;
         let has_grown = is_added
             && (cursor.saved.len > 0 && end > cursor.saved.len || cursor.has_outgrown_its_offer(end));
-        let more_follows = end < len && len - from.len > MAX_PART_BYTES;
+        // Padding is saved only once its file is finished, and until then nobody is to wait for it.
+        let more_follows = end < len && (used > from.len + MAX_PART_BYTES || end > used);
         self.has_backlog |= more_follows;
         // Any other file that never rests is promised to leave within the time that it takes to be finished.
         let may_wait = is_named_for_rows(name) || self.options.gather_for <= self.options.finished_after;
         let is_of_a_stream = (is_rows || from.len > 0) && may_wait;
+        // One in each run is enough for all to be saved in the end, and the others shrink as ever.
+        let is_hurried = end - from.len >= HURRIED_BYTES
+            && found.is_finished()
+            && cursor.offered.is_some_and(|it| it.len >= end)
+            && !std::mem::replace(&mut self.has_hurried, true);
         let piece = Piece {
             more_follows,
             is_of_a_stream,
+            is_of_a_log: is_of_a_stream || is_declared_a_log,
+            is_hurried,
             is_on_allowance,
             ..self.piece(name, number, cursor, found, to)
         };
@@ -291,6 +307,21 @@ impl Tracker {
             cursor.ends_open |= is_rows && !ends_a_line && end > 0;
         });
         Ok(Some(piece))
+    }
+
+    /// Keeps the row that a scan leaves, which follows all that it takes of the file.
+    fn keep_last_row(
+        &mut self,
+        whose: (u64, &str),
+        cursor: &Cursor,
+        file: &Source,
+        row: Range<u64>,
+    ) -> io::Result<()> {
+        let Some(from) = cursor.next_from().0.extend(file, row.start)? else { return Ok(()) };
+        self.remnants.keep(whose, file, (from, row.end), || {
+            let next = cursor.unended.map_or(Ok(Vec::new()), |it| file.read(it.tail.end, 1))?;
+            Ending::of_last_row(file, row.clone(), next.iter().any(is_line_end))
+        })
     }
 
     /// Its `after` is the cursor's mark, which is right only if it ends with the same bytes as that.
@@ -316,6 +347,8 @@ impl Tracker {
             written_ns: found.stamp.written_ns().filter(|_| !cursor.has_a_stuck_time),
             more_follows: false,
             is_of_a_stream: false,
+            is_of_a_log: false,
+            is_hurried: false,
             is_on_allowance: false,
             waiting_since: found.waiting_since(),
             copied_bytes: 0,
@@ -375,7 +408,7 @@ impl Tail {
         Ok(match cursor.unended {
             None => Self::None,
             Some(it) if !it.tail.is_in(file)? => {
-                if it.tail.is_all_zeros() {
+                if it.tail.is_padding() {
                     Self::Filled
                 } else {
                     Self::Overwritten
@@ -408,13 +441,26 @@ impl Uncut<'_> {
             self.end_of_rows()?
         } else {
             let grows_by_rewriting = self.cursor.has_grown && self.has_allowance;
-            (found.holds_still() || is_growing || grows_by_rewriting || found.is_overdue()).then_some(len)
+            (found.holds_still()
+                || is_growing
+                || grows_by_rewriting
+                || self.is_new_in_a_log()
+                || found.is_overdue())
+            .then_some(len)
         };
         let ends_a_line = is_rows
             && end.is_some_and(|end| {
                 self.shape.end_of_lines(self.file, end.saturating_sub(1), end).is_ok_and(|it| it == Some(end))
             });
         Ok(Cut { end, is_rows, ends_a_line, only_grows: ends_a_line || is_growing })
+    }
+
+    /// Whether it is a file of a declared log, which the next may replace before any scan finds it still. One that is only an
+    /// edit of the last can wait, or a recording that is filled in would be listed anew at every scan.
+    fn is_new_in_a_log(&self) -> bool {
+        self.declared == Some(Kind::Log)
+            && self.cursor.forerunner.is_none()
+            && self.file.has_a_writer() != Some(true)
     }
 
     /// Whether it is new text that ends within a line, which looks like a row or which its writer has open. A document is closed once it is whole.
@@ -482,7 +528,8 @@ impl Uncut<'_> {
             return Ok(true);
         }
         // A slow logger may take hours to fill the buffer that has the rest of the line.
-        let is_finished = found.is_finished() || self.has_waited && self.tail == Tail::Unchanged;
+        let is_finished =
+            found.is_finished() || self.has_waited && self.tail == Tail::Unchanged && start == self.start;
         Ok(match found.departed {
             _ if is_finished => self.file.has_a_writer() != Some(true),
             Some(_) if found.holds_still() => self.file.has_a_writer() == Some(false),

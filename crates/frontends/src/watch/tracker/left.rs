@@ -27,6 +27,8 @@ impl Tracker {
             stillest_saved: self.stillest_saved,
             ..Left::default()
         };
+        // The unended line of a file that has just gone waits a moment for a copy of that.
+        left.may_settle = self.remnants.iter().any(|(number, _)| self.matcher.is_missing(number));
         for found in self.found.values().filter(|found| !self.is_saved(found)) {
             match (self.cursor_of(found).map(|(_, cursor)| cursor), &found.unended_row) {
                 (Some(cursor), Some(row)) if cursor.next_from().0.len == row.start => {

@@ -2,6 +2,7 @@
 
 mod cutting;
 mod deletion;
+mod glancing;
 mod intake;
 mod left;
 mod memos;
@@ -18,6 +19,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use blindmesh_node::OutboxMarks;
+use blindmesh_platform::files::Writes;
 use blindmesh_seal::{Displaces, Entropy, OsEntropy};
 
 use self::cutting::WallClock;
@@ -30,13 +32,17 @@ use super::cursors::{Cursor, Cursors, Fsync, NameHash, Offered};
 use super::files::Listed;
 use super::found::{Found, ToSave};
 use super::handles::Handles;
+use super::kept::Remnants;
 use super::matching::{Allowance, Matcher, Scan};
 use super::missed::Missed;
 use super::piece::{Bytes, Piece};
+use super::policy::Kind;
 use super::presence::Presence;
+use super::rereading::Rereading;
 use super::roots::Root;
 use super::sides::SideFiles;
 use super::trouble::{Trouble, explained};
+use super::uptime::Uptime;
 use super::{Options, gathering, losses, upgrade};
 
 const MANY_CURSORS: usize = 1024;
@@ -83,7 +89,14 @@ pub struct Tracker {
     sides: SideFiles,
     proof: Proof,
     allowance: Allowance,
+    rereading: Rereading,
     clock: WallClock,
+    uptime: Uptime,
+    remnants: Remnants,
+    /// `None` if the kernel tells of none.
+    writes: Option<Writes>,
+    /// Whether a piece has been hurried in this run.
+    has_hurried: bool,
     left_alone: usize,
     matcher: Matcher,
     missed: Missed,
@@ -144,7 +157,12 @@ impl Tracker {
             sides: SideFiles::default(),
             proof: Proof::new(outbox),
             allowance: Allowance::default(),
+            rereading: Rereading::default(),
             clock: WallClock::default(),
+            uptime: Uptime::load(state),
+            remnants: Remnants::new(state),
+            writes: None,
+            has_hurried: false,
             left_alone: 0,
             matcher: Matcher::default(),
             missed: Missed::default(),
@@ -176,6 +194,11 @@ impl Tracker {
         self.is_standing_in = true;
     }
 
+    /// Has these tell of each write to a log that is open.
+    pub(super) fn hear_of(&mut self, writes: Writes) {
+        self.writes = Some(writes);
+    }
+
     /// Finds what is new.
     pub(super) fn scan(&mut self, now: Instant, outbox: OutboxMarks) -> Vec<Piece> {
         self.hear(outbox);
@@ -185,6 +208,12 @@ impl Tracker {
         self.look(now);
         let mut pieces = self.new_pieces(now);
         self.vouch(&mut pieces);
+        self.handles.watch_logs(&self.folder, &self.cursors, self.writes.as_ref());
+        let has_unended =
+            self.cursors.resting.unended() > 0 || self.found.values().any(|it| it.unended_row.is_some());
+        if self.options.delete || has_unended || self.queue.len() > 0 {
+            self.uptime.record(now, self.options.finished_after);
+        }
         (self.scanned_pieces, self.unsaved_pieces) = (pieces.len(), pieces.len());
         self.stillest_saved = None;
         if self.commit() { pieces } else { Vec::new() }
@@ -247,9 +276,16 @@ impl Tracker {
             // A snapshot takes room on the card.
             found.to_save = ToSave::Nothing;
         }
-        self.trouble.has_hindered_saving = !self.trouble.is_empty();
+        self.trouble.has_hindered_saving = !self.trouble.is_empty() || self.missed.has_readings();
         if self.trouble.is_empty() && !self.has_backlog {
-            for (name, _) in self.found.iter().filter(|(_, found)| found.is_elusive()) {
+            // Each file of a declared log is saved from its remnant once the next has come.
+            let is_kept = |name: &str, found: &Found| {
+                self.options.policy.kind_of(name) == Some(Kind::Log)
+                    && found.number.is_some_and(|it| self.remnants.get(it).is_some())
+            };
+            for (name, _) in
+                self.found.iter().filter(|(name, found)| found.is_elusive() && !is_kept(name, found))
+            {
                 self.trouble.note(name, "it is rewritten each time before it can be read");
             }
         }
@@ -300,6 +336,8 @@ impl Tracker {
                 written_ns: rows.written_ns,
                 more_follows: false,
                 is_of_a_stream: true,
+                is_of_a_log: true,
+                is_hurried: false,
                 is_on_allowance: false,
                 waiting_since: None,
                 copied_bytes: 0,
@@ -424,6 +462,7 @@ impl Tracker {
             self.left_alone = left_alone;
         }
         self.missed.forget_old(now);
+        self.rereading.give_turns(self.found.values_mut(), now);
         self.allowance.refill(now, self.options.finished_after);
         let mut scan = Scan {
             folder: &self.folder,
@@ -436,6 +475,8 @@ impl Tracker {
             handles: &mut self.handles,
             trouble: &mut self.trouble,
             missed: &mut self.missed,
+            remnants: &mut self.remnants,
+            uptime_s: self.uptime.earlier_s()..self.uptime.seconds(now),
             entropy: &mut *self.entropy,
             now,
             has_allowance: self.allowance.is_left(),

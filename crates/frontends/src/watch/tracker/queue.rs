@@ -12,11 +12,9 @@ use blindmesh_seal::{Displaces, Priority};
 
 use super::Tracker;
 use crate::watch::cursors::{Cursor, Progress, hash_name};
-use crate::watch::files::Stamp;
 use crate::watch::found::Found;
 use crate::watch::missed::Missed;
 use crate::watch::piece::{Bytes, MAX_PART_BYTES, Piece};
-use crate::watch::policy::Kind;
 use crate::watch::round::Packed;
 use crate::watch::spool::Spool;
 
@@ -29,7 +27,7 @@ const MAX_RESTLESS: usize = 64;
 const MAX_WAITING: usize = 2048;
 /// Each is an open file.
 const MAX_SNAPSHOTS: usize = 32;
-/// A file that is overwritten faster than it can be packed has so many of its states waiting, and then skips some.
+/// A file that is no log, and is overwritten faster than it can be packed, has so many of its states waiting, and then skips some.
 const MAX_STATES: usize = 2;
 
 #[derive(Default)]
@@ -64,8 +62,8 @@ impl Queue {
     pub fn has_enough_of(&self, name: &str, found: &Found) -> bool {
         let own = || self.waiting.iter().map(|it| &it.piece).filter(|it| it.name == name);
         own().any(Piece::is_read_in_place)
-            || own().filter(|it| !it.is_of_a_stream).count() >= MAX_STATES
-            || own().next().is_some() && !is_worth_copying(found.stamp, self.copied_bytes())
+            || own().filter(|it| !it.is_of_a_log).count() >= MAX_STATES
+            || own().next().is_some() && !is_worth_copying(found, self.copied_bytes())
     }
 
     /// Whether one of their files has more than a look has taken of it.
@@ -159,23 +157,23 @@ impl Tracker {
                 continue;
             }
             // A long recording is seldom touched again, and would be written to the card twice.
-            let may_change = piece.is_of_a_stream
+            let may_change = piece.is_of_a_log
                 || piece.size() <= MAX_PART_BYTES
-                || self.options.policy.kind_of(&piece.name) == Some(Kind::Log)
+                || piece.displaces == Displaces::Version
                 || self.queue.restless.contains(&piece.name);
-            let stamp = self.found.get(&piece.name).map(|it| it.stamp);
             let is_wanted = !piece.is_read_in_place()
-                || may_change && stamp.is_some_and(|it| is_worth_copying(it, copied_bytes));
+                || may_change
+                    && self.found.get(&piece.name).is_some_and(|it| is_worth_copying(it, copied_bytes));
             // The card must still have room for all of it once it is packed.
             let total = copied_bytes + piece.size();
             let has_room = piece.size() <= LONGEST_COPY_BYTES
                 && total <= self.most_spooled_bytes
                 && free_bytes(&self.state).is_ok_and(|free| free > total + piece.size());
-            match (is_wanted && has_room).then(|| self.queue.spool.add(&piece, &self.state)) {
+            match (is_wanted && has_room).then(|| self.queue.spool.add(piece.reader(), &self.state)) {
                 Some(Ok(Some(bytes))) => (piece.bytes, copied_bytes) = (Bytes::Spooled(bytes), total),
                 Some(Ok(None)) => continue,
                 _ if is_a_snapshot => continue,
-                _ if is_wanted && piece.is_of_a_stream => self.queue.unguarded = Some(piece.name.clone()),
+                _ if is_wanted && piece.is_of_a_log => self.queue.unguarded = Some(piece.name.clone()),
                 _ => {}
             }
             spooled.push(piece);
@@ -192,6 +190,10 @@ impl Tracker {
                 self.queue.waiting.iter().any(|it| it.piece.is_followed_by(&piece) && it.before.is_arriving);
             self.cursors.update(piece.number, |cursor| cursor.move_past(&piece));
             self.note_taken(&piece);
+            if piece.is_of_a_log {
+                // After a power cut, only its cursor can tell that these rows were seen.
+                self.cursors.sync_soon();
+            }
             let number = piece.number;
             if !self
                 .queue
@@ -297,8 +299,10 @@ impl Tracker {
                     .and_then(|it| piece.to.matches_end(&it))
                     .unwrap_or(false)
         });
-        if piece.is_of_a_stream && !has_it {
+        if piece.is_of_a_log && !has_it {
             self.missed.note(&piece.name, Missed::ROWS, now);
+        } else if !has_it && piece.is_read_in_place() && !self.options.policy.is_overwritten(&piece.name) {
+            self.missed.note(&piece.name, Missed::STATE, now);
         }
         if was_arriving && piece.displaces != Displaces::Version {
             let name = Some(hash_name(&piece.name));
@@ -330,9 +334,12 @@ impl Tracker {
     }
 }
 
-fn is_worth_copying(stamp: Stamp, copied_bytes: u64) -> bool {
+/// A card may keep local time, so a change that a look has seen counts whatever its date.
+fn is_worth_copying(found: &Found, copied_bytes: u64) -> bool {
     let now_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-    copied_bytes < AMPLE_BYTES || now_s.abs_diff(stamp.changed().0.unsigned_abs()) < LATELY.as_secs()
+    copied_bytes < AMPLE_BYTES
+        || found.has_changed
+        || now_s.abs_diff(found.stamp.changed().0.unsigned_abs()) < LATELY.as_secs()
 }
 
 impl Cursor {
