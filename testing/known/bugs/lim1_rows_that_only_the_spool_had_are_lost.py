@@ -11,14 +11,14 @@ from _known import *
 
 def story():
     mesh = Mesh()
-    log, burst = mesh.logger / "level.csv", rows(11, 400_000)
+    log, burst = mesh.logger / "level.csv", noise(15_000_000)
     mesh.gauge.configure(f'watch = "{mesh.logger}"\nwatch-interval = "200ms"')
     mesh.gauge.start()
     for part in rows(1, 5), rows(6, 10):
         append(log, part)
         mesh.gauge.settle()
     append(log, burst)
-    time.sleep(1.5)
+    time.sleep(0.8)
     mesh.gauge.p.kill()
     mesh.gauge.stop()
     FAULT and log.write_bytes(rows(500_000, 500_001))
