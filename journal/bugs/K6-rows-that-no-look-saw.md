@@ -6,9 +6,13 @@
 
 **Cause.** The folder then has the same names, bytes, inodes and times as if they had never been written.
 
-**Fix.** **None.** No look can tell, so an alert would have to come at every rotation. Notifications from the kernel would shorten the gap on a local disk, and would not close it.
+**Fix. It is narrowed.** On Linux, inotify tells of each write to a log that the gateway has open. The gateway then copies the new rows to [the store of remnants](../keeping-what-a-scan-saw.md), at most ten times a second. If the next scan finds the log truncated, it saves them from there.
 
-It is [a stated limit](../../docs/KNOWN-LIMITS.md#watched-folders).
+**Cost.** One more waking for each write, or ten a second. No thread is added, and the parts are the same. Rows beyond 256 kB between two scans go to a spool on the card.
+
+**Test.** `rows_that_the_kernel_has_told_of_are_saved_though_they_are_truncated_before_any_scan`, a script in `testing/known/settled`, and one in `testing/known/bugs` for a log that leaves while the gateway is off.
+
+**What is left** is [a stated limit](../../docs/KNOWN-LIMITS.md#watched-folders). The proof below covers a gateway that is off, a share, and rows that are truncated before they can be read. It does not cover preallocated logs, whose length shows no write, or a log that has no cursor yet, as when it is emptied at each scan. Nor does it cover other systems than Linux.
 
 ## Why no fix is whole
 

@@ -6,11 +6,15 @@
 
 **Cause.** Only the end of a file of over 4 MiB is compared as it grows.
 
-**Fix.** A `sync` now has it compared whole, as for [K12](K12-sync-exits-0-with-rows-unsent.md). **With no `sync` it stays,** for up to `watch-finished-after`. The stamps of an append, and of an edit with an append, are the same. So only reading the whole log for each new row could tell, which is 100 MB every five seconds for a year of a fast logger.
+**Fix. It is narrowed.** A long log that has changed is compared whole before its new rows are saved, as long as a budget lasts. All such logs share 512 kB a second, of which 32 MiB can be saved up. So a log of 30 MB with a row a minute is always right. A faster or longer one waits for its turn: 14 seconds at 7 MB, and 200 at 100 MB, where it was an hour. A `sync` has it compared at once, as for [K12](K12-sync-exits-0-with-rows-unsent.md).
 
-**Test.** One script in `testing/known/settled`. What is left is [a stated limit](../../docs/KNOWN-LIMITS.md#watched-folders). It is one of cost, and is not proved to have no fix.
+A fixed pause between two comparisons was built first. It left a slow logger wrong whenever two rows happened to come close together.
 
-## Why it stays
+**Cost.** Up to 512 kB a second is read and hashed while long logs grow.
+
+**Test.** `an_edit_far_back_in_a_long_log_is_found_before_the_next_row_is_saved`, and two scripts in `testing/known/settled`. One in `testing/known/bugs` spends the budget, and shows what is left. That is [a stated limit](../../docs/KNOWN-LIMITS.md#watched-folders). It is one of cost, and is not proved to have no fix.
+
+## Why the rest stays
 
 Any byte that is not read may be the edited one, so no state can be vouched for without reading the whole log after its last row. That leaves two ways, and neither was built. Reading it at each look keeps a gateway on a battery busy for good. Holding rows back until the next whole reading makes them late, and loses them if the log is begun again meanwhile. A higher `SHORT_BYTES` would pass the script, and only move the bound.
 

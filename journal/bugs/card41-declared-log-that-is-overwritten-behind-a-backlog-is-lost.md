@@ -8,8 +8,10 @@
 
 **What it breaks.** Q159, Q151, P98.
 
-**Cause, from reading that commit.** `tracker/queue.rs:67` applies `MAX_STATES` to declared logs. lim2 covers only undeclared files over 16 MiB.
+**Cause.** Only two states of one name could wait for the packer, even if it was a declared log.
 
-**A fix to try.** Spool each state of a declared log, or raise an alert.
+**Fix.** A piece knows whether it is of a log, and those are not counted. If the spool has no room for one, that is an alert, and its loss makes `sync` fail.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** A declared log that outruns the packer fills the spool, up to its bound.
+
+**Test.** Its script in `testing/known/settled`, and `no_file_of_a_declared_log_is_skipped_while_the_packer_is_behind`.

@@ -8,8 +8,10 @@
 
 **What it breaks.** Q154, Q151.
 
-**Cause, from reading that commit.** `matching/remnants.rs:65` keeps no row that lacks a line before it. `handles.rs:14,17` closes the file.
+**Cause.** A row with no line before it was not kept, and nor was one of over 4 kB.
 
-**A fix to try.** Keep a first line too.
+**Fix.** Both go to [the store of remnants](../keeping-what-a-scan-saw.md). A cursor is not forgotten while it has a remnant.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** See card53 for the memory.
+
+**Test.** Its script in `testing/known/settled`, and `a_last_row_is_saved_though_its_file_is_deleted_unopened_and_it_is_the_first_or_very_wide`.

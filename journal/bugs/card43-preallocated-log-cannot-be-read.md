@@ -8,8 +8,10 @@
 
 **What it breaks.** P58, P30, P4.
 
-**Cause, from reading that commit.** `tracker/cutting.rs:270` counts the padding in `more_follows`.
+**Cause.** Whether more of a file follows was judged by its length with its padding.
 
-**A fix to try.** Use the filled length.
+**Fix.** It is judged by the filled length. Padding is now zeros or 0xFF.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** None. Each scan of a changed log still searches back through its padding.
+
+**Test.** Its script in `testing/known/settled`, and `a_preallocated_log_is_one_file_that_promises_no_rest`.

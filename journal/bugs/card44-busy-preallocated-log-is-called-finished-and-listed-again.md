@@ -8,8 +8,10 @@
 
 **What it breaks.** P58, Q153.
 
-**Cause, from reading that commit.** `tracker/cutting.rs:221,485`: unchanged padding counts as stillness.
+**Cause.** The wait for an unended tail went on as long as the tail was unchanged, and padding always is.
 
-**A fix to try.** Begin the wait again whenever rows are saved.
+**Fix.** The wait begins again whenever rows are saved, and does not count in a scan that has found one.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** None. A preallocated log that does rest for `watch-finished-after` is still saved with its padding, and is another file once it is filled further.
+
+**Test.** Its script in `testing/known/settled`, and `a_preallocated_log_is_one_file_that_promises_no_rest`.

@@ -8,8 +8,10 @@
 
 **What it breaks.** P59, P60, Q154, P58.
 
-**Cause, from reading that commit.** `files.rs:26,80`: a stamp has no device. See `sides.rs:165`, `matching/following.rs:375` and `matching/departures.rs:36`.
+**Cause.** A stamp had an inode number and no device, and the side files of databases were kept by bare inode number.
 
-**A fix to try.** Compare the mount too, wherever inodes are compared.
+**Fix.** [A file's identity](../a-files-identity.md) is one type, with its device. Side files, moves and departures are all compared through it.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** None was measured. The cursors' format is unchanged.
+
+**Test.** Its script in `testing/known/settled`, and `files_of_two_cards_are_two_files_whatever_their_numbers`.

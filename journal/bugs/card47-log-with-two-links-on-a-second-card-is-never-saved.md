@@ -8,8 +8,10 @@
 
 **What it breaks.** P58, P64, Q122.
 
-**Cause, from reading that commit.** `matching/mod.rs:195` compares bare inode numbers.
+**Cause.** A file with two links was left alone if any file had its inode number, on whatever card.
 
-**A fix to try.** Require the same device and birth.
+**Fix.** [A file's identity](../a-files-identity.md) has its device. A cursor that rests has none, so its slot is read, and it must have the same birth, or the same length and time.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** In a crowded folder, a second link costs the reading of one slot.
+
+**Test.** Its script in `testing/known/settled`, and `files_of_two_cards_are_two_files_whatever_their_numbers`.

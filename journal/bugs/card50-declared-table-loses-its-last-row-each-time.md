@@ -8,8 +8,10 @@
 
 **What it breaks.** Q159, Q156, P170.
 
-**Cause, from reading that commit.** `tracker/cutting.rs:245` keeps an unended row only if the file has just changed. `matching/mod.rs:216` put that scan off.
+**Cause.** An unended row was kept only by a scan that found its file changed. That scan had put the new table off, so none ever kept it. The tester `user` found it too, as user73.
 
-**A fix to try.** Keep the row whenever none is kept.
+**Fix.** Every scan that leaves a row gives it to [the store of remnants](../keeping-what-a-scan-saw.md), which copies it only if it lacks it.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** A scan hashes the last block or two of each such file once more.
+
+**Test.** Its script in `testing/known/settled`, and `each_table_of_a_declared_log_is_saved_whole_at_any_pace_and_with_any_ending`.

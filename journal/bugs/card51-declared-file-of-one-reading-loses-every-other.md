@@ -8,8 +8,10 @@
 
 **What it breaks.** Q159, P170.
 
-**Cause, from reading that commit.** `tracker/cutting.rs:381` takes the next reading for a correction. At `:421`, a bare line waits again at each scan.
+**Cause.** A table whose saved header still matched was the same file, so its next reading was taken for a correction of the last.
 
-**A fix to try.** In a declared log, an overwritten tail begins a new file.
+**Fix.** A table that never grew, and no longer has what [the store of remnants](../keeping-what-a-scan-saw.md) has of it, is another table. The old one is ended with its remnant.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** Each reading of such a logger is a listed file, as its declaration asks.
+
+**Test.** Its script in `testing/known/settled`, and `each_table_of_a_declared_log_is_saved_whole_at_any_pace_and_with_any_ending`.

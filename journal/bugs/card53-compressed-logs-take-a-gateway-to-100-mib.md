@@ -8,8 +8,10 @@
 
 **What it breaks.** P111.
 
-**Cause, from reading that commit.** `matching/compressed.rs:21` and `matching/remnants.rs:19` bound each file, and not the sum.
+**Cause.** Each file's kept bytes were bounded, and their sum was not.
 
-**A fix to try.** Bound the bytes of all, or spool them.
+**Fix.** All go through [the store of remnants](../keeping-what-a-scan-saw.md), which has 1 MiB of memory and then spools them.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** The rest is written to the card, in files with no name. In a debug build on a busy machine, the 24 logs left 5.5 MB that was not code. The 8,000 wide rows left 14.6 MB, against 10.4 MB with ended rows. That build's 24 MB of code puts `--unended` over the script's bound even with `--control`, and no release build was measured.
+
+**Test.** Its script in `testing/known/settled`.

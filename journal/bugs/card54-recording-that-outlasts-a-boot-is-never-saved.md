@@ -8,8 +8,10 @@
 
 **What it breaks.** P98, P64.
 
-**Cause, from reading that commit.** `packer.rs:105` begins again at each start.
+**Cause.** Packing begins again at each start, and goes at about a megabyte a second.
 
-**A fix to try.** After a failed try, pack it quickly or in parts.
+**Fix.** If a piece of 4 MiB or more was offered by an earlier run, and its file is finished by the uptime of all runs, it is packed with a fast level of zstd. Only one is in each run, since a backlog is all on offer after any restart.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** That piece shrinks less. A file that cannot even be read within one boot is still never saved.
+
+**Test.** Its script in `testing/known/settled`.

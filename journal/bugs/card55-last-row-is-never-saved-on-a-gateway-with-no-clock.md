@@ -8,8 +8,10 @@
 
 **What it breaks.** Q153, P29.
 
-**Cause, from reading that commit.** `tracker/cutting.rs:73` reads the clock once.
+**Cause.** The wait for a last row crossed a restart only by the time of day.
 
-**A fix to try.** Add up uptime in the cursor.
+**Fix.** The uptime that mends card48 finishes this file too.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** As for card48.
+
+**Test.** Its script in `testing/known/settled`, and `short_boots_add_up_to_the_wait_for_a_last_row_and_for_deleting`.

@@ -8,8 +8,10 @@
 
 **What it breaks.** Q151, P98.
 
-**Cause, from reading that commit.** `found.rs:280`, and `is_due`: a comparison that finds a change does not end its stillness.
+**Cause.** A long file was compared for the last time when it was finished, even if that found a change.
 
-**A fix to try.** Count stillness afresh after such a change.
+**Fix.** A change that no stamp shows begins its stillness again. A long file on tmpfs is also compared from then on, less and less often, as short files are.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** It is read again after 4, 16 and 64 times `watch-finished-after`. A change after a long silence is found as late as that, or at the next `sync`.
+
+**Test.** Its script in `testing/known/settled`.

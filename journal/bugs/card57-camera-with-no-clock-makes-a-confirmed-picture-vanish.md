@@ -8,8 +8,10 @@
 
 **What it breaks.** Q154, P60, P32, P29.
 
-**Cause, from reading that commit.** `matching/following.rs:375` trusts equal birth times, even a constant.
+**Cause.** An equal inode number and time of birth passed for proof, even where every file has the same birth.
 
-**A fix to try.** Trust no round birth time when the bytes differ.
+**Fix.** [A file's identity](../a-files-identity.md) counts a birth as proof only if it has a fraction of a second. Otherwise the bytes decide.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** On a card with round births, a file that is both rewritten and renamed while the gateway is off is listed under both names. It was played with ext4, and not with FAT.
+
+**Test.** Its script in `testing/known/settled`, and `only_a_birth_with_a_fraction_of_a_second_proves_a_file_to_be_the_same`.

@@ -8,8 +8,10 @@
 
 **What it breaks.** P58, Q159.
 
-**Cause, from reading that commit.** `matching/mod.rs:216` puts the file off, and keeps nothing.
+**Cause.** A file that was rewritten in place was put off for one scan, in case it was half written, and nothing of it was kept.
 
-**A fix to try.** Spool it when it is first seen.
+**Fix.** It is put off only if it shows no row of its own: it is empty, or shorter than the last and has no row, or shorter and begins with the same dated row. A file that its logger has open is given more doubt. Any other is taken at once. So is a declared log's file that is not rows, if it is closed.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** A table that is trimmed by several writes, and closed between them, can be listed once more.
+
+**Test.** Its script in `testing/known/settled`, and `each_table_of_a_declared_log_is_saved_whole_at_any_pace_and_with_any_ending`.

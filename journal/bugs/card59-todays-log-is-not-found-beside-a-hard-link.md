@@ -8,8 +8,14 @@
 
 **What it breaks.** P171, "a name always reads as the logger's present file".
 
-**Cause, from reading that commit.** `matching/mod.rs:195` saves one name of the two.
+**Cause.** A log is saved under one of its names, and that was the first in the alphabet.
 
-**A fix to try.** Record the second name, or warn.
+**Fix.** **It is only narrowed.** Of two names that come together, the one with more digits is taken, so a pattern for the days finds today. That is a guess, which is wrong for `station12.csv` beside `mon.csv`. The other name is still "not found", in silence.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+Saving both doubles the radio's bytes and each listed row, which [rows14](rows14-hard-link-doubles-a-log.md) forbids. A second name that leads to the first needs a new kind of label, which every reader would have to know.
+
+The model then found that a deleted file of only a header could be taken to have moved to the name that was left alone, so that the log was saved twice. A link to a file that goes on is now nobody's copy.
+
+**Cost.** `current.csv` no longer reads where it used to be the name that won.
+
+**Test.** Its script in `testing/known/settled`, and `a_log_that_comes_with_two_links_is_saved_under_the_dated_one`. One in `testing/known/bugs` shows the rest.

@@ -8,8 +8,10 @@
 
 **What it breaks.** Q151, Q122.
 
-**Cause, from reading that commit.** `found.rs`, `is_due`: a settled stamp is trusted across mounts.
+**Cause.** A file that had been compared at rest was trusted for as long as its stamp stayed, even across mounts.
 
-**A fix to try.** Compare files after a new mount, or at `close`.
+**Fix.** On a card that can be unmounted, a file of whole sectors, or one that ends in padding, never counts as checked. So it is compared after each start and each mount. Comparing every file would read the whole card at each boot.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** Those files are read once at each start. A file of another length, whose unfilled end is not padding, is still trusted.
+
+**Test.** Its script in `testing/known/settled`.

@@ -8,8 +8,10 @@
 
 **What it breaks.** Q221, P114.
 
-**Cause, from reading that commit.** `may_carry_data` is decided before the scan (`cli/src/commands/courier.rs:288`), and an empty outbox makes it false (`node/src/courier/export.rs:140`).
+**Cause.** `export` asked whether it had data to carry before it scanned, and an empty outbox said no.
 
-**A fix to try.** Scan first, or exit 3 if anything was left out.
+**Fix.** It scans first. `sync`, `close` and `export` all judge the scan's answer by `unseen_by`.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** None.
+
+**Test.** Its script in `testing/known/settled`.

@@ -6,8 +6,10 @@
 
 **What it breaks.** WATCHING.md, K7's fix.
 
-**Cause, from reading that commit.** `crates/frontends/src/watch/tracker/cutting.rs:232,250` replaces the remnant.
+**Cause.** As in card51, the next reading took the place of the kept one.
 
-**A fix to try.** Save it first.
+**Fix.** The same rule makes it another file, and the first reading is saved before the fold.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** One more part, once.
+
+**Test.** Its script in `testing/known/settled`, and `the_first_reading_under_a_header_is_saved_before_it_is_folded`.
