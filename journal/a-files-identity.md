@@ -2,7 +2,7 @@
 
 Status: current
 
-**The problem.** Nine places compared inode numbers, each in its own way, and none knew the device. Testers with two cards found one logger's database read as another's, a log that was never saved, and a picture that left the listing.
+**The problem.** About ten places compared inode numbers, each in its own way, and none knew the device. Testers with two cards found one logger's database read as another's, a log that was never saved, and a picture that left the listing.
 
 **The decision.** `Identity` has a device, an inode and a birth, all private. It answers two questions. `may_be` says that nothing shows two files, and the bytes must then decide. `is_surely` also wants an equal birth with a fraction of a second. A `Hint`, for cursors that rest, only says which slot to read.
 
