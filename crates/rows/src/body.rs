@@ -9,7 +9,7 @@ use crate::heading::{names_a_time, names_only_a_time};
 use crate::json;
 use crate::layout::{Header, Layout};
 use crate::line::{Kind, Why};
-use crate::preamble::{is_a_footer, is_a_ruler, is_dated};
+use crate::preamble::{DatedLine, Shape, is_a_date, is_a_footer, is_a_ruler};
 use crate::time::Time;
 use crate::timing::TimeColumn;
 use crate::value::is_a_number;
@@ -28,7 +28,7 @@ pub struct Separated {
     splitter: Splitter,
     header: Header,
     /// That of the first row, if the head has seen one.
-    row_width: Option<usize>,
+    rows: Option<Shape>,
     /// Its first rows make it.
     layout: Option<Arc<Layout>>,
     /// The header's lines, which a logger writes again when it starts.
@@ -67,7 +67,7 @@ impl Body {
                 known.extend(earlier.known.into_iter().take(KNOWN_LINES.saturating_sub(lines.len())));
             }
             header.has_new_names = !header.is_strict
-                && !earlier.header.headings.is_empty()
+                && earlier.header.headings.len() == header.headings.len()
                 && !header.shares_a_name_with(&earlier.header);
             layout = earlier
                 .layout
@@ -76,7 +76,7 @@ impl Body {
         Self::Separated(Box::new(Separated {
             splitter: Splitter::new(head.separator),
             header,
-            row_width: head.row_width,
+            rows: head.rows,
             layout,
             known,
         }))
@@ -92,19 +92,22 @@ impl Body {
         new.is_strict
             || names > 0
                 && (head.fits_its_rows() || is_known && names > 2)
-                && (is_known || is_renamed || names > 2 || head.row_width.is_some_and(|it| it != width))
+                && (is_known || is_renamed || names > 2 || head.rows.is_some_and(|it| it.width != width))
     }
 
-    /// Whether a line is surely a row, whichever header it is under.
-    pub fn is_dated(&mut self, text: &str, cells: &mut Cells) -> bool {
-        matches!(self, Self::Separated(_)) && self.split(text, cells) && is_dated(cells)
+    /// The first of some lines that may be new headings.
+    pub fn first_names_in(&mut self, lines: &[&str]) -> Option<usize> {
+        let (Self::Separated(body), mut cells) = (self, Cells::default()) else { return None };
+        lines.iter().position(|it| body.splitter.split(it, &mut cells) && body.begins_a_header(it, &cells))
     }
 
-    fn split(&mut self, text: &str, cells: &mut Cells) -> bool {
-        match self {
-            Self::Separated(body) => body.splitter.split(text, cells),
-            Self::Json(body) => json::split(text, &mut body.keys, cells),
-        }
+    /// Whether a line would be a row, with a date or without, if no new header came.
+    pub fn may_be_a_row(&mut self, text: &str, cells: &mut Cells) -> bool {
+        let Self::Separated(body) = self else { return false };
+        let is_split = body.splitter.split(text, cells) && cells.iter().any(is_a_number);
+        is_split
+            && (cells.get(0).is_empty() || cells.iter().any(is_a_date))
+            && !cells.get(0).ends_with([':', '='])
     }
 
     /// `is_weighed` says that the line has already been among the evidence.
@@ -132,7 +135,7 @@ impl Body {
 impl Separated {
     fn read(&mut self, text: &str, cells: &mut Cells, is_weighed: bool) -> Read<'_> {
         if is_a_comment(text) {
-            self.judge_comment(text, cells)?;
+            self.judge_comment(text)?;
         }
         if !self.splitter.split(text, cells) {
             return refuse(Why::OpenQuote);
@@ -148,8 +151,11 @@ impl Separated {
                 return Err(NoRow::Header);
             } else if self.known.contains(text) || is_a_footer(text) || is_a_ruler(text) {
                 return Err(NoRow::Is(Kind::Header));
-            } else if clock.is_some() && (time.is_none() || !cells.iter().any(is_a_number)) {
-                return refuse(Why::NoTime);
+            } else if let Some(clock) = clock.filter(|_| time.is_none() || !cells.iter().any(is_a_number)) {
+                // What cannot be the start of a row may be that of a new header's preamble.
+                let is_of_words =
+                    clock.first_column() == 0 && !cells.get(0).starts_with(|it: char| it.is_ascii_digit());
+                return if is_of_words { Err(NoRow::Header) } else { refuse(Why::NoTime) };
             }
         }
         let (headings, time) = (&self.header.headings, time.unwrap_or(Time::None));
@@ -178,21 +184,14 @@ impl Separated {
     }
 
     /// Lets a line that begins with `#` pass if it is a row whose first value does. One that was struck out is told.
-    fn judge_comment(&mut self, text: &str, cells: &mut Cells) -> Result<(), NoRow> {
-        let width = self.layout.as_ref().map(|it| it.width).or(self.row_width);
+    fn judge_comment(&self, text: &str) -> Result<(), NoRow> {
         let rest = text.trim_start_matches('#');
-        let is_like_a_row = !self.known.contains(text)
-            && self.splitter.split(rest.trim_start_matches(' '), cells)
-            && is_dated(cells)
-            && width.is_none_or(|it| (cells.width()..=cells.len()).contains(&it))
-            && (self.splitter.separator != b' '
-                || cells.iter().filter(|it| is_a_value(it)).count() * 3 > cells.len() * 2);
-        if !is_like_a_row {
-            Err(NoRow::Is(Kind::Header))
-        } else if rest.starts_with(' ') || Time::of(cells.get(0)) != Time::None {
-            refuse(Why::Commented)
-        } else {
-            Ok(())
+        let line = DatedLine::of(rest.trim_start_matches(' '), self.splitter.separator);
+        match line.filter(|it| it.has_a_number() && self.rows.is_none_or(|rows| it.fits(rows))) {
+            Some(_) if self.known.contains(text) => Err(NoRow::Is(Kind::Header)),
+            Some(line) if rest.starts_with(' ') || line.begins_with_its_date() => refuse(Why::Commented),
+            Some(_) => Ok(()),
+            None => Err(NoRow::Is(Kind::Header)),
         }
     }
 
@@ -239,6 +238,7 @@ impl Separated {
         if rows.iter().any(|it| it.iter().any(is_a_value)) {
             rows.retain(|it| it.iter().any(is_a_value));
         }
+        self.rows = self.rows.or(rows.first().map(Shape::of));
         let layout =
             Layout::new(self.header.clone(), &rows, self.splitter.separator, asked, self.layout.as_deref());
         if may_wait && weighed == lines.len() && layout.is_in_doubt() {

@@ -1,9 +1,9 @@
 //! Works out from a table's first lines how it is separated, and which of them are its header.
 
 use crate::cells::{Cells, Splitter};
-use crate::heading::names_a_time;
+use crate::heading::{self, names_a_time};
 use crate::layout::Header;
-use crate::preamble::{DatedLine, channels, is_a_ruler, serial_number, unit_above};
+use crate::preamble::{DatedLine, Shape, channels, is_a_ruler, serial_number, unit_above};
 use crate::time::{self, OfDay, Time};
 use crate::value::{Decimal, Value, is_a_number};
 
@@ -26,8 +26,8 @@ pub struct Head {
     pub lines: usize,
     /// Those of them that could be rows.
     pub doubtful: Vec<usize>,
-    /// How many values the first row has, if there is one.
-    pub row_width: Option<usize>,
+    /// That of the first row, if there is one.
+    pub rows: Option<Shape>,
 }
 
 /// One line that is neither blank nor a comment.
@@ -63,22 +63,29 @@ impl Head {
                 lines = &lines[..end];
                 continue;
             }
-            let is_doubtful = |it: &DatedLine| {
-                head.row_width.is_none_or(|width| [width, head.header.headings.len()].contains(&it.width()))
+            let is_doubtful = |(at, line): &(usize, Option<DatedLine>)| match (line, head.rows) {
+                (None, _) => false,
+                (Some(line), None) => line.has_a_number(),
+                (Some(line), Some(rows)) if is_a_comment(lines[*at]) => {
+                    line.has_a_number() && line.fits(rows)
+                }
+                (Some(line), Some(rows)) => {
+                    let widths = [rows.width, head.header.headings.len()];
+                    line.has_a_number() && widths.iter().any(|&it| line.is_as_wide_as(it))
+                }
             };
-            head.doubtful =
-                above.iter().filter(|it| it.1.as_ref().is_some_and(is_doubtful)).map(|it| it.0).collect();
+            head.doubtful = above.iter().filter(|it| is_doubtful(it)).map(|it| it.0).collect();
             return Some(head);
         }
     }
 
     /// Whether its headings name every value of the first row.
     pub fn fits_its_rows(&self) -> bool {
-        self.row_width.is_none_or(|it| it <= self.header.headings.len())
+        self.rows.is_none_or(|it| it.width <= self.header.headings.len())
     }
 
     fn new(separator: u8, header: Header, lines: usize, row: Option<&Seen>) -> Self {
-        Self { separator, header, lines, doubtful: Vec::new(), row_width: row.map(|it| it.cells.width()) }
+        Self { separator, header, lines, doubtful: Vec::new(), rows: row.map(|it| Shape::of(&it.cells)) }
     }
 
     fn of_last_table(lines: &[&str], are_all: bool) -> Option<Self> {
@@ -136,6 +143,9 @@ impl Head {
         if let (b' ', Some(date)) = (separator, row.date)
             && OfDay::of(row.cells.get(date + 1)).is_some()
         {
+            if heading::is_any(head.header.headings.get(date + 1).map_or("", String::as_str), &["&", "and"]) {
+                head.header.headings.remove(date + 1);
+            }
             let pieces = 2 + usize::from(time::is_after_noon(row.cells.get(date + 2)).is_some());
             for names in [&mut head.header.headings, &mut head.header.units] {
                 let lacking = row.cells.len().saturating_sub(names.len());
@@ -268,7 +278,8 @@ fn separator(lines: &[&str]) -> u8 {
     );
     // A date shows where a row's cells part, though its fractions have commas.
     let last = sample.iter().find(|it| it.bytes().any(|it| it.is_ascii_digit()));
-    if last.and_then(|it| DatedLine::of(it, b' ')).is_some_and(|it| it.separator == b' ') {
+    if last.and_then(|it| DatedLine::of(it, b' ')).is_some_and(|it| it.separator == b' ' && it.has_a_number())
+    {
         return b' ';
     }
     let score = |separator: u8| {
@@ -324,8 +335,10 @@ fn headings(above: &[Seen], row: &Seen, separator: u8) -> Option<usize> {
         && names_the_time(&&found)
         && upper.cells.filled() >= above[found].cells.filled()
         && upper.cells.width() >= row.cells.width()
-        && (names_a_time(upper.cells.get(time)) || time::zone_of(above[found].cells.get(time)).is_some())
-        && !upper.cells.get(time).is_empty()
+        && upper.at + 1 == above[found].at
+        && (heading::names_the_time(upper.cells.get(time))
+            || time::zone_of(above[found].cells.get(time)).is_some()
+                && (names_a_time(upper.cells.get(time)) || upper.cells.filled() > 2))
     {
         found -= 1;
     }

@@ -36,6 +36,8 @@ pub struct Layout {
     pub(crate) timing: Timing,
     pub(crate) decimal: Decimal,
     marks: Marks,
+    /// Whether blanks part its cells, so that an empty one leaves no trace.
+    pub(crate) is_spaced: bool,
     /// How many cells a whole row has.
     pub(crate) width: usize,
     pub(crate) seed: u64,
@@ -134,8 +136,18 @@ impl Layout {
             header.headings.iter().find_map(|it| it.split("LGR S/N: ").nth(1)?.split([',', ')']).next());
         let instrument = serial.unwrap_or(&header.instrument).to_owned();
         let (columns, seed) = (Vec::new(), seed(&instrument));
-        let bare =
-            Self { columns, instrument, is_numbered: false, header, timing, decimal, marks, width: 0, seed };
+        let bare = Self {
+            columns,
+            instrument,
+            is_numbered: false,
+            header,
+            timing,
+            decimal,
+            marks,
+            is_spaced: separator == b' ',
+            width: 0,
+            seed,
+        };
         let has_codes = |at: usize| {
             let cells = || rows.iter().map(|it| it.get(at)).filter(|it| !it.is_empty());
             cells().find(|it| is_a_code(it)).is_some_and(|code| cells().all(|it| it.len() == code.len()))

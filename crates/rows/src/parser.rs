@@ -215,7 +215,7 @@ impl Table {
                 let is_like_a_row = text
                     .trim_start_matches(['"', ' '])
                     .starts_with(|it: char| it.is_ascii_digit() || it == '{')
-                    || body.as_mut().is_some_and(|it| it.is_dated(&text, &mut self.cells));
+                    || body.as_mut().is_some_and(|it| it.may_be_a_row(&text, &mut self.cells));
                 held.rows = if is_like_a_row { held.rows + 1 } else { 0 };
                 held.rows == if body.is_some() { 1 } else { ENOUGH_ROWS }
             }
@@ -261,37 +261,60 @@ impl Table {
         weighed.inspect(|&it| self.lines_weighed = self.lines_told + it as u64).is_some()
     }
 
-    /// Tells the lines that are a header, and the next one if it must not begin another. Says how many it has told.
+    /// Tells the lines that are a header, or that only looked like the start of one. Says how many it has told.
     fn find_header(&mut self, held: &Held, haste: Haste, sink: Sink) -> Option<usize> {
         // An unended line may be a header, or the only row that shows what the lines above it are.
         let texts = held.texts(Ending::is_sound);
+        let Some(body) = &mut self.body else { return self.find_first_header(held, &texts, haste, sink) };
+        let names = body.first_names_in(&texts);
+        let mut judged = names.map_or(texts.len(), |it| it.max(1));
+        if let Some(names) = names
+            && !texts[..names].iter().any(|it| body.may_be_a_row(it, &mut self.cells))
+        {
+            let head = Head::of(&texts, haste == Haste::Now)?;
+            if head.lines > names && body.gives_way_to(&head) {
+                return Some(self.begin_table(head, held, &texts, sink));
+            }
+            judged = judged.max(head.lines);
+        }
+        Some(self.tell_rows(&held.lines[..judged], sink))
+    }
+
+    fn find_first_header(&mut self, held: &Held, texts: &[&str], haste: Haste, sink: Sink) -> Option<usize> {
         let filled = texts.iter().filter(|it| !it.trim().is_empty() && !is_a_comment(it));
         let controls =
             held.lines.iter().flat_map(|it| it.0.bytes()).filter(|it| *it < 9 || (14..27).contains(it));
-        let (mut header_lines, mut doubtful) = (0, Vec::new());
-        if self.body.is_none() && controls.count() * 32 > held.bytes.max(64) {
+        if controls.count() * 32 > held.bytes.max(64) {
             self.is_binary = true;
             self.freed.clear();
-            return Some(texts.len());
-        } else if haste == Haste::Now && filled.clone().next().is_none() && self.body.is_none() {
+            Some(texts.len())
+        } else if haste == Haste::Now && filled.clone().next().is_none() {
             // Comments may go on for longer than lines are held, and the header is still to come.
-            header_lines = texts.len();
-            doubtful.extend(
-                (0..texts.len())
-                    .filter(|&at| DatedLine::of(texts[at].trim_start_matches('#'), b',').is_some()),
-            );
+            let is_doubtful = |at: &usize| {
+                DatedLine::of(texts[*at].trim_start_matches('#'), b',').is_some_and(|it| it.has_a_number())
+            };
+            self.tell_header(&held.lines, &Vec::from_iter((0..texts.len()).filter(is_doubtful)), sink);
+            Some(texts.len())
         } else if filled.clone().filter(|it| it.trim_start().starts_with('{')).count() * 2
             >= filled.count().max(1)
         {
             self.body = Some(Body::Json(Json::default()));
+            Some(0)
         } else {
-            let mut head = Head::of(&texts, haste == Haste::Now)?;
-            if self.body.as_ref().is_none_or(|it| it.gives_way_to(&head)) {
-                (header_lines, doubtful) = (head.lines, std::mem::take(&mut head.doubtful));
-                self.body = Some(Body::under(head, &texts[..header_lines], self.body.take()));
-            }
+            Some(self.begin_table(Head::of(texts, haste == Haste::Now)?, held, texts, sink))
         }
-        for (at, (text, ending)) in held.lines[..header_lines].iter().enumerate() {
+    }
+
+    /// Says how many lines it has told.
+    fn begin_table(&mut self, head: Head, held: &Held, texts: &[&str], sink: Sink) -> usize {
+        let lines = head.lines;
+        self.tell_header(&held.lines[..lines], &head.doubtful, sink);
+        self.body = Some(Body::under(head, &texts[..lines], self.body.take()));
+        lines
+    }
+
+    fn tell_header(&mut self, lines: &[(String, Ending)], doubtful: &[usize], sink: Sink) {
+        for (at, (text, ending)) in lines.iter().enumerate() {
             let kind = match ending.damage() {
                 Some(why) => Kind::NotUnderstood(why),
                 None if text.trim().is_empty() => Kind::Blank,
@@ -302,10 +325,11 @@ impl Table {
             self.lines_told += 1;
             sink(Line { number: self.lines_told, text, kind });
         }
-        // If no line has been told, the first would only be held again.
-        let first = held.lines.first().filter(|_| header_lines == 0);
-        let is_told = first.is_some_and(|(text, ending)| self.tell(text, *ending, false, sink));
-        Some(header_lines + usize::from(is_told))
+    }
+
+    /// Tells lines of which none begins a header, up to one that must be weighed. Says how many it has told.
+    fn tell_rows(&mut self, lines: &[(String, Ending)], sink: Sink) -> usize {
+        lines.iter().take_while(|(text, ending)| self.tell(text, *ending, false, sink)).count()
     }
 
     /// Says false, and tells nothing, if the line is to be held. With `may_begin`, that may be as the start of a header.

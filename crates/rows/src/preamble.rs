@@ -3,33 +3,71 @@
 use crate::cells::{Cells, Splitter};
 use crate::head::{SEPARATORS, is_a_value};
 use crate::heading::{is_any, names_a_time, names_the_time};
-use crate::time::{OfDay, Time};
+use crate::time::{Count, OfDay, Time};
 use crate::value::is_a_number;
 
-/// A line that has a date and a number, as a row has.
+/// A line that has a date and another value, as a row has.
 pub struct DatedLine {
     pub separator: u8,
     cells: Cells,
     date: usize,
 }
 
+/// What the rows of one table have in common.
+#[derive(Clone, Copy)]
+pub struct Shape {
+    pub width: usize,
+    pub date: Option<usize>,
+}
+
+impl Shape {
+    pub fn of(row: &Cells) -> Self {
+        Self { width: row.width(), date: row.iter().position(is_a_date) }
+    }
+}
+
 impl DatedLine {
     /// Blanks part its cells only if they part the table's.
     pub fn of(line: &str, tables_separator: u8) -> Option<Self> {
         let separators = SEPARATORS.into_iter().chain((tables_separator == b' ').then_some(b' '));
-        separators.filter(|it| line.as_bytes().contains(it)).find_map(|separator| {
+        // Few lines have one, and a splitter is slow to build.
+        let may_have_a_date = |separator: &u8| {
+            line.as_bytes().contains(separator)
+                && line.split(char::from(*separator)).any(|it| is_a_date(it.trim_matches(['"', ' '])))
+        };
+        separators.filter(may_have_a_date).find_map(|separator| {
             let mut cells = Cells::default();
-            let is_split = Splitter::new(separator).split(line, &mut cells) && is_dated(&cells);
-            let date = cells.iter().position(|it| Time::of(it) != Time::None).filter(|_| is_split)?;
+            let is_split = Splitter::new(separator).split(line, &mut cells) && cells.filled() > 1;
+            let date = cells.iter().position(is_a_date).filter(|_| is_split)?;
             let is_a_sentence =
                 separator == b' ' && cells.iter().filter(|it| is_a_value(it)).count() * 3 <= cells.len() * 2;
             let is_a_setting = cells.get(0).ends_with([':', '=']);
-            (!is_a_sentence && !is_a_setting).then_some(Self { separator, cells, date })
+            let line = Self { separator, cells, date };
+            (!is_a_sentence && !is_a_setting && (line.has_a_number() || line.has_hours())).then_some(line)
         })
     }
 
-    pub fn width(&self) -> usize {
-        self.cells.width()
+    pub fn has_a_number(&self) -> bool {
+        self.cells.iter().enumerate().any(|(at, it)| at != self.date && is_a_number(it))
+    }
+
+    fn has_hours(&self) -> bool {
+        !Time::of(self.cells.get(self.date)).has_no_time_of_day()
+            || OfDay::of(self.cells.get(self.date + 1)).is_some()
+    }
+
+    /// Whether it has so many cells.
+    pub fn is_as_wide_as(&self, width: usize) -> bool {
+        (self.cells.width()..=self.cells.len()).contains(&width)
+    }
+
+    /// Whether it would be one more of some rows.
+    pub fn fits(&self, rows: Shape) -> bool {
+        self.is_as_wide_as(rows.width) && rows.date == Some(self.date)
+    }
+
+    pub fn begins_with_its_date(&self) -> bool {
+        self.date == 0
     }
 
     pub fn is_shaped_as(&self, other: &Self) -> bool {
@@ -38,27 +76,24 @@ impl DatedLine {
 
     /// Whether the next line is a later reading of the same thing, and no other entry of a list.
     pub fn goes_on_in(&self, next: &Self) -> bool {
-        let has_hours = |it: &Self| {
-            !Time::of(it.cells.get(it.date)).has_no_time_of_day()
-                || OfDay::of(it.cells.get(it.date + 1)).is_some()
-        };
         let (first, next_first) = (self.cells.get(0), next.cells.get(0));
         self.is_shaped_as(next)
-            && (is_a_value(first) && is_a_value(next_first) || first == next_first && has_hours(self))
+            && (is_a_value(first) && is_a_value(next_first) || first == next_first && self.has_hours())
     }
 
     /// Whether a line is its headings, with the date's called plainly that.
     pub fn is_under(&self, line: &str) -> bool {
         let mut names = Cells::default();
         Splitter::new(self.separator).split(line, &mut names)
-            && (self.cells.width()..=self.cells.len()).contains(&names.width())
+            && self.is_as_wide_as(names.width())
             && names_the_time(names.get(self.date))
             && !names.iter().any(is_a_value)
     }
 }
 
-pub fn is_dated(cells: &Cells) -> bool {
-    cells.iter().any(is_a_number) && cells.iter().any(|it| Time::of(it) != Time::None)
+/// An eight-digit number is more often a serial number.
+pub fn is_a_date(cell: &str) -> bool {
+    Time::of(cell) != Time::None || cell.len() > 9 && Count::readings(cell).next().is_some()
 }
 
 /// Such as `-----,-----`.
@@ -68,10 +103,11 @@ pub fn is_a_ruler(line: &str) -> bool {
         && line.bytes().filter(|it| b"-=".contains(it)).count() > 3
 }
 
-/// Solinst's and Van Essen's files end with one.
+/// Solinst's, Van Essen's and Hydrolab's files end with one.
 pub fn is_a_footer(line: &str) -> bool {
-    line.trim_start_matches('"').get(..11).is_some_and(|it| it.eq_ignore_ascii_case("END OF DATA"))
-        && !line.bytes().any(|it| it.is_ascii_digit())
+    let line = line.trim_matches(['"', ',', ';', ' ']);
+    ["END OF DATA", "Recovery finished at"].iter().any(|it| line.starts_with(it))
+        && !line.bytes().any(|it| SEPARATORS.contains(&it) || b".:".contains(&it))
 }
 
 /// As in `SN = 4D02-0001` or `LoggerSerialNo: 7`, or in `Serial_number:` with the number on the next line.

@@ -18,6 +18,8 @@ pub enum Remark {
     NearTimes(Heading, Heading),
     #[error("is under a line that was taken for new headings, though it has none of the earlier ones")]
     NewNames,
+    #[error("lacks a value, and blanks do not show which, so its others may be in the wrong columns")]
+    Shifted,
     #[error("is in the hour that comes twice in autumn, and was placed by the order of the file's rows")]
     RepeatedHour,
 }

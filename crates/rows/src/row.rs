@@ -45,6 +45,7 @@ impl<'a> Row<'a> {
         let timing = &self.layout.timing;
         let hours = timing.hours.as_ref().filter(|_| self.time.has_no_time_of_day());
         (self.follows_zeros.then_some(&Remark::AfterZeros))
+            .or((self.layout.is_spaced && self.is_short()).then_some(&Remark::Shifted))
             .or(hours.map(|it| &it.remark))
             .or(timing.assumed.as_ref())
             .or(self.layout.header.has_new_names.then_some(&Remark::NewNames))

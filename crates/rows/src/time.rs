@@ -305,7 +305,7 @@ pub fn zone_of(text: &str) -> Option<Offset> {
 /// Reads a cell that has only AM or PM.
 pub fn is_after_noon(cell: &str) -> Option<bool> {
     let mut scanner = Scanner(cell.as_bytes());
-    scanner.half_of_the_day().filter(|_| scanner.0.is_empty())
+    scanner.half_of_the_day(false).filter(|_| scanner.0.is_empty())
 }
 
 pub fn date(year: i16, month: i16, day: i16) -> Option<Date> {
@@ -418,7 +418,7 @@ impl<'a> Scanner<'a> {
         };
         if self.0.is_empty() {
             return OfDay::new(hour.into(), minute.into(), second.into(), nanos);
-        } else if let Some(is_late) = self.attempt(Self::half_of_the_day) {
+        } else if let Some(is_late) = self.attempt(|it| it.half_of_the_day(true)) {
             hour = Some(hour).filter(|&it| it <= 12)? % 12 + if is_late { 12 } else { 0 };
         }
         let of_day = OfDay::new(hour.into(), minute.into(), second.into(), nanos)?;
@@ -438,11 +438,14 @@ impl<'a> Scanner<'a> {
         Some(OfDay { offset: self.attempt(Self::zone), ..of_day })
     }
 
-    fn half_of_the_day(&mut self) -> Option<bool> {
+    fn half_of_the_day(&mut self, follows_a_time: bool) -> Option<bool> {
         self.run(|it| it == b' ' || !it.is_ascii());
         let is_late = self.eat("P") || self.eat("p");
         (is_late || self.eat("A") || self.eat("a")).then_some(())?;
-        if self.eat(".") {
+        // Davis writes 9:00 a, but a cell with only that letter is a flag.
+        if self.0.is_empty() {
+            return follows_a_time.then_some(is_late);
+        } else if self.eat(".") {
             self.run(|it| it == b' ' || !it.is_ascii());
         }
         (self.eat("M") || self.eat("m")).then_some(())?;

@@ -18,6 +18,9 @@ const PARTS: [&[&str]; 6] = [
     &["minute", "min", "mn", "mm"],
     &["second", "sec", "ss"],
 ];
+/// A column with such a word is a length of time, or says when something happened in a day.
+const OTHER_HOURS: [&str; 10] =
+    ["duration", "elapsed", "interval", "uptime", "runtime", "max", "peak", "gust", "sunrise", "sunset"];
 /// Two times that are no further apart may be one moment in two zones, or a day and a time in it.
 const NEAR_MICROS: u64 = 26 * 3_600_000_000;
 
@@ -338,10 +341,10 @@ impl Evidence<'_> {
             let has_dates = || {
                 self.filled(at).any(|it| Time::of(it) != Time::None || Count::readings(it).next().is_some())
             };
-            let is_a_length = has_word(heading, &["duration", "elapsed", "interval", "uptime", "runtime"]);
+            let is_another = has_word(heading, &OTHER_HOURS);
             let claim = match is_read {
                 true if asked == TimeColumn::Named(Heading::at(&self.header.headings, at)) => 6,
-                _ if is_a_length => return None,
+                _ if is_another => return None,
                 true if is_named => 5,
                 true if is_beside && names_a_time(heading) => 4,
                 false if is_named && self.filled(at).next().is_none() => 4,

@@ -34,6 +34,7 @@ fn a_row_that_begins_with_a_hash_is_no_comment() {
     let text = "time,a\n#2026-05-03,1\n2026-05-04,2\n# 2026-05-05,3\n# 2026-05-05 new battery\n";
     assert_eq!(read(text), ["header", "Commented", "2026-05-04T00:00:00 a=2", "Commented", "header"]);
     assert_eq!(rows("#2026-05-03,1\n"), ["Commented"]);
+    assert_eq!(rows("#0,Saved,2026-05-09\n1,2026-05-04,2\n"), ["2026-05-04T00:00:00 column1=1 column3=2"]);
 }
 
 #[test]
@@ -48,6 +49,14 @@ fn rows_above_a_second_header_are_rows() {
             assert_eq!(rows(format!("{earlier}{later}")).len(), count + 30);
         }
     }
+    assert_eq!(
+        rows(format!("site,ts,a\nweir,1777888800,1\n{later}"))[0],
+        "2026-05-04T10:00:00+00 site='weir' a=1"
+    );
+    assert_eq!(
+        rows(format!("site,time\nweir,2026-05-04 10:00\n{later}"))[0],
+        "2026-05-04T10:00:00 site='weir'"
+    );
 }
 
 #[test]
@@ -72,8 +81,25 @@ fn a_message_is_no_header_but_new_headings_are() {
     assert_eq!(after("stamp,a", "Time,synchronised", "3"), "NoTime a=3");
     assert_eq!(after("Time,a,b", "Time,synchronised", "3,4"), "NoTime a=3 b=4");
     assert_eq!(after("Time,a", "Time,c", "3"), "c=3 !NewNames");
-    assert_eq!(after("stamp,a", "Time,c,d", "3,4"), "c=3 d=4 !NewNames");
+    assert_eq!(after("stamp,a", "Time,c,d", "3,4"), "c=3 d=4");
     assert_eq!(after("stamp,a,b", "Time,b,a", "3,4"), "b=3 a=4");
+}
+
+#[test]
+fn a_later_header_may_have_a_preamble_but_no_row_is_a_part_of_it() {
+    let between = |lines: &str| rows(format!("time,a,b\n2026-05-04,1,2\n{lines}time,b,a\n2026-05-05,4,3\n"));
+    for (lines, told) in [
+        ("Log Data:\nRecord Count,3\n,Corrected\n", vec![]),
+        ("battery low\n2026-05-04 1\n", vec!["NoTime", "NoTime"]),
+        ("battery low\n,7,\n", vec!["NoTime", "undated a=7"]),
+        ("{\"a\":1}\n2026-05-04 11:00,5,6\n", vec!["NoTime", "2026-05-04T11:00:00 a=5 b=6"]),
+    ] {
+        assert_eq!(between(lines)[1..], [told, vec!["2026-05-05T00:00:00 b=4 a=3"]].concat(), "{lines}");
+    }
+    assert_eq!(
+        rows("Time zone,UTC\nTime,a\n2026-05-04,1\nlast words\n"),
+        ["2026-05-04T00:00:00 a=1", "NoTime"]
+    );
 }
 
 #[test]
@@ -85,7 +111,7 @@ fn a_line_of_units_is_neither_headings_nor_a_row() {
             "{units}"
         );
     }
-    assert_eq!(rows("when,a\nUTC,meters\n2026-05-04 10:00,1\n"), ["2026-05-04T10:00:00+00 a=1"]);
+    assert_eq!(rows("when,a,b\nUTC,meters,meters\n2026-05-04 10:00,1,\n"), ["2026-05-04T10:00:00+00 a=1"]);
     let toa5 = "TOA5,weir,CR1000,1234,OS32,a,5678,Sun\nTIMESTAMP,RECORD,a\nTS,RN,1\n,,Avg\n2026-05-04 10:00:00,0,0.4\n";
     assert_eq!(rows(toa5), ["2026-05-04T10:00:00 RECORD=0 a=0.4"]);
 }
@@ -99,6 +125,12 @@ fn a_preamble_with_no_headings_gives_none_but_its_channels() {
     };
     assert_eq!(lev("1.5  8.3"), ["2026-05-04T10:00:00 Level=1.5 Heat=8.3"]);
     assert_eq!(lev("1.5  8.3  2"), ["2026-05-04T10:00:00 column3=1.5 column4=8.3 column5=2"]);
+}
+
+#[test]
+fn blanks_part_cells_that_have_decimal_commas_and_cannot_show_a_missing_one() {
+    let told = rows("Date & Time a b\n2026-05-04 10:00 1,5 2,5\n2026-05-04 11:00 2,6\n");
+    assert_eq!(told, ["2026-05-04T10:00:00 a=1.5 b=2.5", "2026-05-04T11:00:00 a=2.6 !Shifted"]);
 }
 
 #[test]
