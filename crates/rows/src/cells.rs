@@ -1,5 +1,6 @@
 //! One line's cells, in buffers that serve every line.
 
+use std::cell::RefCell;
 use std::ops::Range;
 
 use csv_core::{ReadRecordResult, Reader, ReaderBuilder};
@@ -13,6 +14,8 @@ pub struct Cells {
     spans: Vec<Range<usize>>,
     /// In order, the places of those that JSON has as strings.
     strings: Vec<usize>,
+    /// Whether every comma of the text is a separator.
+    are_parted_by_commas: bool,
 }
 
 impl Cells {
@@ -20,6 +23,7 @@ impl Cells {
         self.text.clear();
         self.spans.clear();
         self.strings.clear();
+        self.are_parted_by_commas = false;
     }
 
     /// Says that the next cell is text, whatever it looks like.
@@ -27,8 +31,16 @@ impl Cells {
         self.strings.push(self.spans.len());
     }
 
+    pub fn has_a_comma(&self) -> bool {
+        !self.are_parted_by_commas && memchr::memchr(b',', self.text.as_bytes()).is_some()
+    }
+
+    pub fn has_strings(&self) -> bool {
+        !self.strings.is_empty()
+    }
+
     pub fn is_a_string(&self, at: usize) -> bool {
-        !self.strings.is_empty() && self.strings.binary_search(&at).is_ok()
+        self.strings.binary_search(&at).is_ok()
     }
 
     pub fn push(&mut self, cell: &str) {
@@ -60,41 +72,59 @@ impl Cells {
 }
 
 /// Splits lines at one separator. A space stands for any run of blanks.
+#[derive(Clone, Copy)]
 pub struct Splitter {
     pub separator: u8,
-    /// It is slow to build, so that waits for the first quote.
-    quoted: Option<Box<Reader>>,
+}
+
+/// What splits lines that have quotes.
+#[derive(Default)]
+struct Quoted {
+    /// By separator. One takes as long to build as fifty rows take to read, so it serves every file of a thread.
+    readers: Vec<(u8, Reader)>,
     unquoted: Vec<u8>,
     ends: Vec<usize>,
 }
 
+thread_local! {
+    static QUOTED: RefCell<Quoted> = RefCell::default();
+}
+
 impl Splitter {
     pub fn new(separator: u8) -> Self {
-        Self { separator, quoted: None, unquoted: Vec::new(), ends: Vec::new() }
+        Self { separator }
     }
 
     /// Says false if a quote is left open.
-    pub fn split(&mut self, line: &str, cells: &mut Cells) -> bool {
+    pub fn split(self, line: &str, cells: &mut Cells) -> bool {
         cells.clear();
         if self.separator == b' ' {
             line.split_whitespace().take(MAX_COLUMNS + 1).for_each(|it| cells.push(it.trim_matches('"')));
-            return true;
-        }
-        if memchr::memchr(b'"', line.as_bytes()).is_none() {
+        } else if memchr::memchr(b'"', line.as_bytes()).is_some() {
+            return QUOTED.with_borrow_mut(|it| it.split(line, self.separator, cells));
+        } else {
             let ends = line.bytes().enumerate().filter(|it| it.1 == self.separator).map(|it| it.0);
             keep(line, ends.chain([line.len()]), 1, cells);
-            return true;
+            cells.are_parted_by_commas = self.separator == b',';
         }
-        let reader = self
-            .quoted
-            .get_or_insert_with(|| Box::new(ReaderBuilder::new().delimiter(self.separator).build()));
+        true
+    }
+}
+
+impl Quoted {
+    fn split(&mut self, line: &str, separator: u8, cells: &mut Cells) -> bool {
+        let at = self.readers.iter().position(|it| it.0 == separator).unwrap_or_else(|| {
+            self.readers.push((separator, ReaderBuilder::new().delimiter(separator).build()));
+            self.readers.len() - 1
+        });
+        let reader = &mut self.readers[at].1;
+        reader.reset();
         self.unquoted.resize(self.unquoted.len().max(line.len() + 2), 0);
         self.ends.resize(self.ends.len().max(line.len() + 2), 0);
         let (_, _, bytes, ends) = reader.read_record(line.as_bytes(), &mut self.unquoted, &mut self.ends);
         let (result, _, _, last) =
             reader.read_record(b"\n", &mut self.unquoted[bytes..], &mut self.ends[ends..]);
         let (ReadRecordResult::Record, Ok(text)) = (result, str::from_utf8(&self.unquoted[..bytes])) else {
-            reader.reset();
             return false;
         };
         keep(text, self.ends[..ends + last].iter().copied(), 0, cells);

@@ -90,9 +90,9 @@ impl Head {
 
     fn of_last_table(lines: &[&str], are_all: bool) -> Option<Self> {
         let separator = separator(lines);
-        let mut splitter = Splitter::new(separator);
+        let splitter = Splitter::new(separator);
         let texts = lines.iter().enumerate().filter(|it| !is_a_comment(it.1) && !is_a_ruler(it.1));
-        let seen = Vec::from_iter(texts.filter_map(|(at, line)| Seen::of(at, line, &mut splitter)));
+        let seen = Vec::from_iter(texts.filter_map(|(at, line)| Seen::of(at, line, splitter)));
         let mut titles = seen.iter().take(HEADER_LINES).take_while(|it| !it.is_plainly_a_row());
         if let Some(at) = titles.position(|it| it.cells.get(0) == "TOA5") {
             let has_a_row = seen.len() > at + 4 + seen[at..].iter().filter(|it| it.is_a_title()).count();
@@ -120,10 +120,8 @@ impl Head {
                 (head.header.headings, head.header.units) =
                     columns.map(|it| (it.0.to_owned(), it.1.to_owned())).unzip();
             }
-            let comments = lines[..row.at]
-                .iter()
-                .rev()
-                .map_while(|it| Seen::of(0, it.strip_prefix('#')?, &mut splitter));
+            let comments =
+                lines[..row.at].iter().rev().map_while(|it| Seen::of(0, it.strip_prefix('#')?, splitter));
             let fitting = comments.take_while(|it| it.values == 0 && it.cells.width() == row.cells.width());
             let fitting = Vec::from_iter(fitting.take(2));
             // Any sentence may have as many words as a row has values.
@@ -195,7 +193,7 @@ impl Head {
 }
 
 impl Seen {
-    fn of(at: usize, line: &str, splitter: &mut Splitter) -> Option<Self> {
+    fn of(at: usize, line: &str, splitter: Splitter) -> Option<Self> {
         let mut cells = Cells::default();
         if !splitter.split(line, &mut cells) || cells.width() == 0 {
             return None;
@@ -283,7 +281,7 @@ fn separator(lines: &[&str]) -> u8 {
         return b' ';
     }
     let score = |separator: u8| {
-        let (mut splitter, mut cells) = (Splitter::new(separator), Cells::default());
+        let (splitter, mut cells) = (Splitter::new(separator), Cells::default());
         let (mut values, mut splits) = (0, 0);
         for line in sample.iter().filter(|it| it.as_bytes().contains(&separator)) {
             splitter.split(line, &mut cells);

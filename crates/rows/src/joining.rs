@@ -60,9 +60,7 @@ impl Joiner {
 
 /// Whether a line ends within a quoted cell.
 fn opens_a_cell(mut text: &str) -> bool {
-    if memchr::memchr_iter(b'"', text.as_bytes()).count() % 2 == 0
-        || text.trim_start().starts_with(['{', '#'])
-    {
+    if text.starts_with('{') || !has_an_odd_quote(text) || text.trim_start().starts_with(['{', '#']) {
         return false;
     }
     while let Some(at) = text.find('"') {
@@ -74,6 +72,11 @@ fn opens_a_cell(mut text: &str) -> bool {
         }
     }
     false
+}
+
+fn has_an_odd_quote(text: &str) -> bool {
+    let first = memchr::memchr(b'"', text.as_bytes());
+    first.is_some_and(|at| text.as_bytes()[at..].iter().fold(0, |odd, &it| odd ^ u8::from(it == b'"')) == 1)
 }
 
 /// The place of the first quote that is not doubled.

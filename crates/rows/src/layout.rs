@@ -174,7 +174,8 @@ impl Layout {
                 && is_a_number(cell)
                 && (self.marks == Marks::Nothing || Decimal::shown_by(cell).is_some())
         };
-        self.marks != Marks::Proof && row.iter().any(shows_a_mark) || self.timing.is_news(row)
+        self.marks != Marks::Proof && row.has_a_comma() && row.iter().any(shows_a_mark)
+            || self.timing.is_news(row)
     }
 
     fn with_columns(self, width: usize, has_codes: impl Fn(usize) -> bool) -> Self {

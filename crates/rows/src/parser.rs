@@ -190,7 +190,7 @@ impl Parser {
 
 impl Table {
     fn take(&mut self, text: &str, ending: Ending, sink: Sink) {
-        if !self.is_binary && !(self.held.lines.is_empty() && self.tell(text, ending, true, sink)) {
+        if !(self.is_binary || self.held.lines.is_empty() && self.tell(text, ending, true, sink)) {
             self.hold(text.to_owned(), ending, sink);
             self.take_freed(sink);
         }

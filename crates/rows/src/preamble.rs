@@ -98,16 +98,19 @@ pub fn is_a_date(cell: &str) -> bool {
 
 /// Such as `-----,-----`.
 pub fn is_a_ruler(line: &str) -> bool {
-    ["---", "==="].iter().any(|it| line.contains(it))
-        && line.bytes().all(|it| b"-=+ \"".contains(&it) || SEPARATORS.contains(&it))
-        && line.bytes().filter(|it| b"-=".contains(it)).count() > 3
+    line.bytes().all(|it| b"-=+ \"".contains(&it) || SEPARATORS.contains(&it))
+        && ["----", "===="].iter().any(|it| line.contains(it))
 }
 
 /// Solinst's, Van Essen's and Hydrolab's files end with one.
 pub fn is_a_footer(line: &str) -> bool {
-    let line = line.trim_matches(['"', ',', ';', ' ']);
-    ["END OF DATA", "Recovery finished at"].iter().any(|it| line.starts_with(it))
-        && !line.bytes().any(|it| SEPARATORS.contains(&it) || b".:".contains(&it))
+    ["END OF DATA", "Recovery finished at"]
+        .iter()
+        .any(|it| line.strip_prefix('"').unwrap_or(line).starts_with(it))
+        && !line
+            .trim_end_matches([',', ';'])
+            .bytes()
+            .any(|it| SEPARATORS.contains(&it) || b".:".contains(&it))
 }
 
 /// As in `SN = 4D02-0001` or `LoggerSerialNo: 7`, or in `Serial_number:` with the number on the next line.

@@ -99,7 +99,6 @@ impl<'a> Row<'a> {
     }
 
     /// Keeps as text what only looks like a number: a string of JSON, or a code that would lose its spelling.
-    #[inline]
     fn as_written(&self, column: &Column, plain: Value<'a>) -> Value<'a> {
         let is_text = || {
             let text = self.text(column);
@@ -125,9 +124,10 @@ impl<'a> Row<'a> {
     /// The same, and `visit` gets each of its [values](Self::values), so that none is read twice.
     #[inline]
     pub fn id_while(&self, mut visit: impl FnMut(Value<'a>)) -> RowId {
+        let has_strings = self.cells.has_strings();
         let values = self.layout.columns.iter().map(|column| {
             let plain = self.plain_value(column);
-            visit(self.as_written(column, plain));
+            visit(if has_strings || column.has_codes { self.as_written(column, plain) } else { plain });
             hash(column.seed, plain)
         });
         RowId(values.fold(self.hash_of_time(self.layout.seed, true), u128::wrapping_add))

@@ -340,6 +340,8 @@ impl<'a> Scanner<'a> {
     fn time(mut self, mut of_day: Option<OfDay>) -> Option<Time> {
         if !(6..64).contains(&self.0.len()) {
             return None;
+        } else if let Some(stamp) = self.usual_time() {
+            return Some(Time::Known(stamp));
         }
         if self.attempt(|it| it.named(&WEEKDAYS)).is_some() {
             self.run(|it| b" ,.".contains(&it));
@@ -367,6 +369,22 @@ impl<'a> Scanner<'a> {
                 .filter(|it| DateOrder::ALL.into_iter().any(|order| it.read(order).is_some()))
                 .map(Time::Unordered),
         }
+    }
+
+    /// Reads `2027-01-04 13:00:00` at once, since most rows have that.
+    #[inline(always)]
+    fn usual_time(self) -> Option<Stamp> {
+        let cell: &[u8; 19] = self.0.try_into().ok()?;
+        let pair = |at: usize| {
+            let (tens, ones) = (cell[at].wrapping_sub(b'0'), cell[at + 1].wrapping_sub(b'0'));
+            (tens < 10 && ones < 10).then(|| (tens * 10 + ones) as i8)
+        };
+        let [b'-', b'-', b' ' | b'T', b':', b':'] = [cell[4], cell[7], cell[10], cell[13], cell[16]] else {
+            return None;
+        };
+        let day = date(i16::from(pair(0)?) * 100 + i16::from(pair(2)?), pair(5)?.into(), pair(8)?.into())?;
+        let civil = day.to_datetime(jiff::civil::Time::new(pair(11)?, pair(14)?, pair(17)?, 0).ok()?);
+        Some(Stamp { civil, offset: None, is_a_day: false, seasons: None })
     }
 
     /// The date, or its three numbers if their order is unknown.

@@ -129,7 +129,7 @@ impl Timing {
                 !clock.uses(hours.column) && !cell.is_empty() && (hours.is_empty || OfDay::of(cell).is_some())
             }
             (None, _) => {
-                row.iter().any(|it| Time::of(it) != Time::None)
+                row.iter().any(|it| it.len() > 5 && Time::of(it) != Time::None)
                     || self.spare.0.iter().any(|&at| Count::readings(row.get(at)).next().is_some())
                     || self.spare.1.as_ref().is_some_and(|it| it.read(row).is_some())
             }
