@@ -6,6 +6,14 @@
 
 **What it breaks.** P59 P170.
 
-**A fix to try.** Flag every unended line. Parse quotes.
+**Cause.** The parser read each line alone, so that a torn line could not swallow those after it.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**What is fixed.** `rows` joins up to 64 lines that one quoted cell spans. A line that looks like a row is never taken into a cell, so a torn line still spoils no other.
+The row is told at its last line, so a follower that has seen only its start gives it when it ends. No cell spans the edge of retracted bytes.
+
+**What is still open.** A watcher still takes such a line break, or half a binary record, for the end of a row, and saves the rest with the next write. Nothing is lost by that.
+To do better it would have to know each file's format. Logs that are compressed with anything but gzip are named, with exit 3, and not read.
+
+**Cost.** Each line's quotes are counted.
+
+**Test.** `a_quoted_cell_may_span_lines_but_never_swallows_a_row` in `crates/rows/tests/accounting.rs` shows the part that is fixed.

@@ -6,8 +6,10 @@
 
 **What it breaks.** P170.
 
-**Cause, from reading that commit.** `crates/rows/src/time.rs:208` takes the first zone.
+**Cause.** The first name of a zone in a heading was taken for every row.
 
-**A fix to try.** Two zones are none.
+**Fix.** A known pair, such as `EST/EDT`, is a zone with summer time, by its rule since 2008. Any other two names are no zone, so `--zone` applies. [The design](../rows-by-evidence.md) has the options.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** Such a file's summer times move by an hour, to the right one.
+
+**Tests.** `testing/known/settled/user44_heading_with_two_zones_puts_summer_an_hour_out.py`, and `each_row_gets_its_own_zone` in `crates/rows/tests/times.rs`.

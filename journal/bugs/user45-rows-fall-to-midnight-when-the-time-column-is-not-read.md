@@ -6,8 +6,10 @@
 
 **What it breaks.** P171.
 
-**Cause, from reading that commit.** `crates/rows/src/clock.rs:87`; `parser.rs:331` never looks again.
+**Cause.** The first row alone chose the column of the time of day, and nothing looked again.
 
-**A fix to try.** Look again, or warn.
+**Fix.** The first 24 rows choose it, and a later row that fills the column has them chosen again. `9:5:0` is read. A row that still gets no time of day is dated by its day, with a warning that any period which touches that day shows. [The design](../rows-by-evidence.md) has the options.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** A row with an empty time of day, which was refused, now comes as a day.
+
+**Tests.** `testing/known/settled/user45_rows_fall_to_midnight_when_the_time_column_is_not_read.py`, and `an_odd_first_row_does_not_put_the_others_at_midnight` in `crates/rows/tests/times.rs`.

@@ -6,8 +6,10 @@
 
 **What it breaks.** P170.
 
-**Cause, from reading that commit.** `crates/rows/src/head.rs:237`.
+**Cause.** The lowest line with a word for the time was taken for the headings, and `UTC` is such a word.
 
-**A fix to try.** Prefer the upper line.
+**Fix.** If the line above it is as full and names the time too, that one has the headings. The unit `UTC` then gives the zone. [The design](../rows-by-evidence.md) has the options.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** Such tables' columns have other names than before, which are the right ones.
+
+**Tests.** `testing/known/settled/user47_line_of_units_that_says_utc_becomes_the_header.py`, and `a_line_of_units_is_neither_headings_nor_a_row` in `crates/rows/tests/accounting.rs`.

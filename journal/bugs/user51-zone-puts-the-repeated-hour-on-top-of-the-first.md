@@ -6,8 +6,10 @@
 
 **What it breaks.** P170.
 
-**Cause, from reading that commit.** `crates/table/src/query.rs:156`.
+**Cause.** Each time was put in its zone alone, and an ambiguous one always got summer's offset.
 
-**A fix to try.** Follow the file's order, or warn.
+**Fix.** A time in the repeated hour is of the second pass if the file's previous row is not earlier than its first. An equal time counts only in a table whose rows do not share their times. The previous row's time is in the index, so a cached query agrees. Every such row has a warning, since a file that begins in that hour, or runs backwards, cannot show its pass. [The design](../rows-by-evidence.md) has the options.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** One warning a year for each such file.
+
+**Tests.** `testing/known/settled/user51_zone_puts_the_repeated_hour_on_top_of_the_first.py`, and `the_repeated_hour_follows_the_order_of_the_rows` in `crates/rows/tests/times.rs`.

@@ -6,8 +6,10 @@
 
 **What it breaks.** P171.
 
-**Cause, from reading that commit.** `crates/rows/src/head.rs:223,230`.
+**Cause.** The last of the held lines showed what a row looks like, and all above its header was a preamble.
 
-**A fix to try.** Dated lines under headings are rows.
+**Fix.** Each header's lines pass one check. Dated lines under their own headings, or in a run, are a table, and are read first. A lone one as wide as a row is told of. A new header may also change the separator. [The design](../rows-by-evidence.md) has the options.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** Rows with no date at all still cannot be told from a preamble of names and values, if a header with another order follows within 24 rows.
+
+**Tests.** `testing/known/settled/user55_rows_above_a_second_header_vanish.py`, and `rows_above_a_second_header_are_rows` in `crates/rows/tests/accounting.rs`.

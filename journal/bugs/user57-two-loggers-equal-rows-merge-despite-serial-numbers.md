@@ -6,8 +6,10 @@
 
 **What it breaks.** ROWS.md.
 
-**Cause, from reading that commit.** `crates/rows/src/head.rs:254`.
+**Cause.** Four spellings of the label were known, and only its first use was tried.
 
-**A fix to try.** More spellings.
+**Fix.** Any word that ends in `serial`, with or without `number`, `num`, `no`, `nr` or `id`, is the label, and so are the forms of `SN`. One with no number after it is passed over. [The design](../rows-by-evidence.md) has the options.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** None is known.
+
+**Tests.** `testing/known/settled/user57_two_loggers_equal_rows_merge_despite_serial_numbers.py`, and `serial_numbers_part_instruments_however_they_are_labelled` in `crates/rows/tests/accounting.rs`.

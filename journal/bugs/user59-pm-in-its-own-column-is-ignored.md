@@ -6,8 +6,10 @@
 
 **What it breaks.** P170.
 
-**Cause, from reading that commit.** `crates/rows/src/clock.rs:133`.
+**Cause.** AM and PM were looked for only in the time's own cell.
 
-**A fix to try.** Read the next cell.
+**Fix.** A column of them after the time is a part of the clock. In a table parted by blanks, the headings are spread over the time's pieces. [The design](../rows-by-evidence.md) has the options.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** That column is no longer in the table.
+
+**Tests.** `testing/known/settled/user59_pm_in_its_own_column_is_ignored.py`, and `names_count_before_neighbours_and_pm_may_stand_apart` in `crates/rows/tests/times.rs`.

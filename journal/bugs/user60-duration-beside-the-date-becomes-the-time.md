@@ -6,8 +6,10 @@
 
 **What it breaks.** P170.
 
-**Cause, from reading that commit.** `crates/rows/src/clock.rs:84`.
+**Cause.** The first cell after the date that looked like a time of day was taken.
 
-**A fix to try.** Names before neighbours.
+**Fix.** A heading that names the time counts before a neighbour. A duration, or the time of a day's maximum, is never the time of day. [The design](../rows-by-evidence.md) has the options.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** A daily table with a column such as `Time of max` is now dated by its days.
+
+**Tests.** `testing/known/settled/user60_duration_beside_the_date_becomes_the_time.py`, and `names_count_before_neighbours_and_pm_may_stand_apart` in `crates/rows/tests/times.rs`.

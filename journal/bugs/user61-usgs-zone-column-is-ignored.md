@@ -6,8 +6,10 @@
 
 **What it breaks.** ROWS.md.
 
-**Cause, from reading that commit.** `crates/rows/src/clock.rs:90`.
+**Cause.** Only a column called exactly `tz_cd` gave a row's zone.
 
-**A fix to try.** Accept USGS's other names.
+**Fix.** The nearest column after the date counts whose name ends in `tz_cd` or `time_datum_cd`, or is `tz` or `timezone`. [The design](../rows-by-evidence.md) has the options.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** Such tables' times now have offsets.
+
+**Tests.** `testing/known/settled/user61_usgs_zone_column_is_ignored.py`, and `each_row_gets_its_own_zone` in `crates/rows/tests/times.rs`.

@@ -6,8 +6,10 @@
 
 **What it breaks.** P170.
 
-**Cause, from reading that commit.** `crates/rows/src/time.rs:175`.
+**Cause.** A bare date never got its heading's zone.
 
-**A fix to try.** Give days the zone too.
+**Fix.** In a column whose other rows have times of day, and whose header gives a zone, it is midnight in that zone. A table of days keeps its days. [The design](../rows-by-evidence.md) has the options.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** None is known.
+
+**Tests.** `testing/known/settled/user62_midnight_written_as_a_date_loses_its_zone.py`, and `each_row_gets_its_own_zone` in `crates/rows/tests/times.rs`.

@@ -6,8 +6,10 @@
 
 **What it breaks.** P170.
 
-**Cause, from reading that commit.** `crates/rows/src/layout.rs:89`.
+**Cause.** Equal headings were numbered by their places in the row.
 
-**A fix to try.** Number by occurrence.
+**Fix.** They are numbered among themselves, with their count: `Temp`, `Temp_2of3`, `Temp_3of3`. Plain `Temp_3` was not used, since it would have meant another sensor than before, in silence. [The design](../rows-by-evidence.md) has the options.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** A script that names `Temp_3` fails, with the list of names.
+
+**Tests.** `testing/known/settled/user65_equal_headings_mix_sensors_after_an_inserted_column.py`, and `equal_headings_go_by_their_own_order` in `crates/rows/tests/accounting.rs`.

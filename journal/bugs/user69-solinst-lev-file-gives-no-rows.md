@@ -6,8 +6,10 @@
 
 **What it breaks.** ROWS.md.
 
-**Cause, from reading that commit.** `crates/rows/src/head.rs:237`.
+**Cause.** Where no line fitted as headings, the last line of words was taken all the same.
 
-**A fix to try.** No header, rather than any line.
+**Fix.** Such a line must stand beside the rows, or name the time. Otherwise there are no headings, and sections such as `[Channel 1]` give the names and units. The count of rows, rulers and the footer belong to the header. [The design](../rows-by-evidence.md) has the options.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** None is known.
+
+**Tests.** `testing/known/settled/user69_solinst_lev_file_gives_no_rows.py`, and `a_preamble_with_no_headings_gives_none_but_its_channels` in `crates/rows/tests/accounting.rs`.

@@ -6,8 +6,10 @@
 
 **What it breaks.** ROWS.md.
 
-**Cause, from reading that commit.** `crates/rows/src/parser.rs:343`.
+**Cause.** An undated row had to be as wide as the widest so far.
 
-**A fix to try.** Allow that with no header.
+**Fix.** With no header, a shorter row of numbers comes, with the warning for short rows. [The design](../rows-by-evidence.md) has the options.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** A torn row of such a file comes too, with that warning.
+
+**Tests.** `testing/known/settled/user70_campbell_mixed_array_loses_its_shorter_rows.py`, and `arrays_of_several_lengths_all_come` in `crates/rows/tests/accounting.rs`.

@@ -6,8 +6,10 @@
 
 **What it breaks.** ROWS.md: "always comes".
 
-**Cause, from reading that commit.** `crates/rows/src/time.rs:160`.
+**Cause.** A count since 1970 was known by its number of digits, cell by cell.
 
-**A fix to try.** Accept shorter counts once the column is known.
+**Fix.** The column has one unit, and a shorter count is an earlier time in it. [The design](../rows-by-evidence.md) has the options.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** None is known.
+
+**Tests.** `testing/known/settled/user71_rows_of_a_reset_unix_clock_are_refused.py`, and `a_count_since_1970_may_begin_again` in `crates/rows/tests/times.rs`.

@@ -6,8 +6,10 @@
 
 **What it breaks.** ROWS.md.
 
-**Cause, from reading that commit.** `crates/rows/src/head.rs:100`.
+**Cause.** TOA5's header ended at the first line with a number.
 
-**A fix to try.** Take its three lines as they are.
+**Fix.** Its three lines are taken as they are, unless one has a date or begins with a number. Other tables' lines of units may have `1` too. [The design](../rows-by-evidence.md) has the options.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** None is known.
+
+**Tests.** `testing/known/settled/user72_toa5_with_a_unit_of_1_is_refused.py`, and `a_line_of_units_is_neither_headings_nor_a_row` in `crates/rows/tests/accounting.rs`.

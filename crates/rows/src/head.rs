@@ -89,6 +89,9 @@ impl Head {
     }
 
     fn of_last_table(lines: &[&str], are_all: bool) -> Option<Self> {
+        if let Some(head) = Self::of_last_line(lines) {
+            return are_all.then_some(head);
+        }
         let separator = separator(lines);
         let splitter = Splitter::new(separator);
         let texts = lines.iter().enumerate().filter(|it| !is_a_comment(it.1) && !is_a_ruler(it.1));
@@ -160,6 +163,19 @@ impl Head {
                 head.header.headings.iter().map(|it| unit_above(it, preamble).to_owned()).collect();
         }
         Some(head)
+    }
+
+    /// Of a preamble that has numbers, and headings under which no row has come yet.
+    fn of_last_line(lines: &[&str]) -> Option<Self> {
+        let at = lines.iter().rposition(|it| !it.trim().is_empty()).filter(|&at| !is_a_comment(lines[at]))?;
+        SEPARATORS.into_iter().filter(|it| lines[at].as_bytes().contains(it)).find_map(|separator| {
+            let seen = |at: usize| Seen::of(at, lines[at], Splitter::new(separator));
+            let names = seen(at).filter(|it| it.values == 0 && it.cells.filled() > 2)?;
+            let is_unlike = |it: Seen| it.cells.filled() <= 2 && it.date.is_none() && it.values < 2;
+            let is_one = names.cells.iter().take(2).any(heading::names_the_time)
+                && (0..at).filter_map(seen).all(is_unlike);
+            is_one.then(|| Self::new(separator, Header::of(names.texts()), at + 1, None))
+        })
     }
 
     fn of_toa5(separator: u8, seen: &[Seen]) -> Self {
@@ -247,6 +263,7 @@ impl Seen {
     fn gives_rdb_widths(&self) -> bool {
         self.cells.iter().all(|cell| match cell.trim_start_matches(|it: char| it.is_ascii_digit()) {
             "s" | "d" | "n" => true,
+            "" => cell.is_empty(),
             kind => kind != cell && ["S", "D", "N"].contains(&kind),
         })
     }
@@ -333,7 +350,7 @@ fn headings(above: &[Seen], row: &Seen, separator: u8) -> Option<usize> {
         && names_the_time(&&found)
         && upper.cells.filled() >= above[found].cells.filled()
         && upper.cells.width() >= row.cells.width()
-        && upper.at + 1 == above[found].at
+        && (upper.at + 1 == above[found].at || upper.cells.filled() > 2)
         && (heading::names_the_time(upper.cells.get(time))
             || time::zone_of(above[found].cells.get(time)).is_some()
                 && (names_a_time(upper.cells.get(time)) || upper.cells.filled() > 2))

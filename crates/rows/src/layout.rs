@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use crate::cells::Cells;
-use crate::heading::names_a_time;
+use crate::heading::{names_a_time, names_the_time};
 use crate::row::seed;
 use crate::timing::{TimeColumn, Timing};
 use crate::value::{Decimal, is_a_code, is_a_number};
@@ -36,6 +36,8 @@ pub struct Layout {
     pub(crate) timing: Timing,
     pub(crate) decimal: Decimal,
     marks: Marks,
+    /// Whether it has numbers that are no strings of JSON. If its logger quotes them all, quotes say nothing.
+    pub(crate) has_bare_numbers: bool,
     /// Whether blanks part its cells, so that an empty one leaves no trace.
     pub(crate) is_spaced: bool,
     /// How many cells a whole row has.
@@ -95,11 +97,9 @@ impl Layout {
 
     /// The heading of a column that sounds like the time, if no date was found in any.
     pub fn unread_time(&self) -> Option<&str> {
-        self.header
-            .headings
-            .iter()
-            .find(|it| self.timing.clock.is_none() && names_a_time(it))
-            .map(String::as_str)
+        let mut headings =
+            self.header.headings.iter().map(String::as_str).filter(|_| self.timing.clock.is_none());
+        headings.clone().find(|it| names_the_time(it)).or_else(|| headings.find(|it| names_a_time(it)))
     }
 
     /// Whether its rows have no header, and could be more of those under `earlier`'s. Their columns then match one by one.
@@ -135,6 +135,12 @@ impl Layout {
         let serial =
             header.headings.iter().find_map(|it| it.split("LGR S/N: ").nth(1)?.split([',', ')']).next());
         let instrument = serial.unwrap_or(&header.instrument).to_owned();
+        let is_bare = |row: &Cells, at| {
+            !row.is_a_string(at)
+                && is_a_number(row.get(at))
+                && !timing.clock.as_ref().is_some_and(|it| it.uses(at))
+        };
+        let has_bare_numbers = rows.iter().any(|row| (0..row.len()).any(|at| is_bare(row, at)));
         let (columns, seed) = (Vec::new(), seed(&instrument));
         let bare = Self {
             columns,
@@ -144,6 +150,7 @@ impl Layout {
             timing,
             decimal,
             marks,
+            has_bare_numbers,
             is_spaced: separator == b' ',
             width: 0,
             seed,

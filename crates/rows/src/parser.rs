@@ -264,7 +264,7 @@ impl Table {
     /// Tells the lines that are a header, or that only looked like the start of one. Says how many it has told.
     fn find_header(&mut self, held: &Held, haste: Haste, sink: Sink) -> Option<usize> {
         // An unended line may be a header, or the only row that shows what the lines above it are.
-        let texts = held.texts(Ending::is_sound);
+        let texts = held.texts(|it| it.is_sound() || it == Ending::Holed);
         let Some(body) = &mut self.body else { return self.find_first_header(held, &texts, haste, sink) };
         let names = body.first_names_in(&texts);
         let mut judged = names.map_or(texts.len(), |it| it.max(1));

@@ -138,7 +138,7 @@ pub fn serial_number<'a>(preamble: &[&'a str]) -> Option<&'a str> {
 
 /// Solinst's preamble has each heading on a line of its own, and under that such a line as `UNIT: m`.
 pub fn unit_above<'a>(heading: &str, preamble: &[&'a str]) -> &'a str {
-    let bare = |line: &'a str| line.trim_end_matches([',', ';']).trim();
+    let bare = |line: &'a str| line.trim_matches([',', ';', '"']).trim();
     let mut pairs = preamble.windows(2).filter(|it| bare(it[0]) == heading);
     pairs.find_map(|it| bare(it[1]).strip_prefix("UNIT:")).map_or("", str::trim)
 }

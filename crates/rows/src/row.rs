@@ -98,12 +98,14 @@ impl<'a> Row<'a> {
         Value::of(self.text(column), self.layout.decimal)
     }
 
-    /// Keeps as text what only looks like a number: a string of JSON, or a code that would lose its spelling.
+    /// Keeps as text what only looks like a number: a code that would lose its spelling, or a string of JSON beside bare numbers.
     fn as_written(&self, column: &Column, plain: Value<'a>) -> Value<'a> {
         let is_text = || {
             let text = self.text(column);
-            self.cells.is_a_string(column.cell)
-                || column.has_codes && (text.len() > 1 && text.starts_with('0') || text.contains('e'))
+            let is_a_string = self.cells.is_a_string(column.cell);
+            let is_like_a_code = || matches!(text.as_bytes(), [b'0', b'0'..=b'9', ..] | [_, b'e', ..]);
+            is_a_string && self.layout.has_bare_numbers
+                || (is_a_string || column.has_codes) && is_like_a_code()
         };
         match plain {
             Value::Number(number) if is_text() && number.is_finite() => Value::Text(self.text(column)),

@@ -91,7 +91,12 @@ impl Timing {
     pub fn of(header: &Header, rows: &[Cells], asked: TimeColumn) -> Self {
         let evidence = Evidence { header, rows };
         let mut readings = evidence.readings(asked);
-        let Some(best) = best_of(&readings) else {
+        // A calibration's date does not stand in for a time that is missing, or cannot be read.
+        let lacks_the_time = |it: &Reading| {
+            let is_passed_over = |at: usize| names_the_time(evidence.heading(at)) && !it.clock.uses(at);
+            it.rank == Rank::Unlikely && (0..header.headings.len()).any(is_passed_over)
+        };
+        let Some(best) = best_of(&readings).filter(|&it| !lacks_the_time(&readings[it])) else {
             let counters = (0..header.headings.len().max(1)).filter(|&at| evidence.may_count(at));
             return Self { spare: (counters.collect(), evidence.parts()), ..Self::default() };
         };

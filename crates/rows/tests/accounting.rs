@@ -128,6 +128,12 @@ fn a_preamble_with_no_headings_gives_none_but_its_channels() {
 }
 
 #[test]
+fn a_header_with_no_rows_yet_or_with_zeros_is_still_the_header() {
+    assert_eq!(rows("Serial_number:\n7\nOffset: 0.0 m\nDate,Time,LEVEL\n"), [""; 0]);
+    assert_eq!(rows("Site,Creek,Left\ntime,a,b\0\0\n2026-05-04,1,\n"), ["Zeros", "2026-05-04T00:00:00 a=1"]);
+}
+
+#[test]
 fn blanks_part_cells_that_have_decimal_commas_and_cannot_show_a_missing_one() {
     let told = rows("Date & Time a b\n2026-05-04 10:00 1,5 2,5\n2026-05-04 11:00 2,6\n");
     assert_eq!(told, ["2026-05-04T10:00:00 a=1.5 b=2.5", "2026-05-04T11:00:00 a=2.6 !Shifted"]);
@@ -143,6 +149,8 @@ fn arrays_of_several_lengths_all_come() {
 fn codes_keep_their_spelling_and_their_identity() {
     let told = rows("{\"a\":\"24E124\",\"b\":\"0010\",\"c\":\"1.10\",\"d\":1.10,\"e\":\"NaN\"}\n");
     assert_eq!(told, ["undated a='24E124' b='0010' c='1.10' d=1.1"]);
+    let all_quoted = rows("{\"ts\":1777888800,\"a\":\"1.50\",\"b\":\"0010\",\"c\":\"24E124\"}\n");
+    assert_eq!(all_quoted, ["2026-05-04T10:00:00+00 a=1.5 b='0010' c='24E124'"]);
     let told = rows("a,b,c\n0010,1e3,0010\n00A0,24E124,0020\n00E1,2E-1,ERR\n");
     assert_eq!(
         told,

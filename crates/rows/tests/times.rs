@@ -43,6 +43,14 @@ fn headings_choose_among_dates_and_a_tie_is_refused() {
     assert_eq!(times("start_date,end_date,a\n2026-05-04,2026-06-04,1\n"), "04T00:00:00");
     assert_eq!(times("utc_time,site_time\n2026-05-04T10:00,2026-05-04T05:00\n"), "04T10:00:00+00");
     assert_eq!(times("gps_time,rtc_time\n2026-05-04T10:00,2026-05-04T10:02\n"), "04T10:00:00!NearTimes");
+    let late = times(&format!(
+        "cal_date,timestamp,a\n{}2025-11-20,2026-05-04 10:00,1\n",
+        "2025-11-20,,1\n".repeat(60)
+    ));
+    assert!(
+        late.starts_with("undated") && late.ends_with(" 04T10:00:00") && !late.contains("2025-11-20T"),
+        "{late}"
+    );
     let tie = "lab_date,sample_date,a\n2026-06-01,2026-05-04,1\n2026-06-09,2026-05-05,2\n";
     assert_eq!(times(tie), "TwoTimes TwoTimes");
     assert_eq!(
