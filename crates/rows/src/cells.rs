@@ -103,8 +103,13 @@ impl Splitter {
         } else if memchr::memchr(b'"', line.as_bytes()).is_some() {
             return QUOTED.with_borrow_mut(|it| it.split(line, self.separator, cells));
         } else {
-            let ends = line.bytes().enumerate().filter(|it| it.1 == self.separator).map(|it| it.0);
-            keep(line, ends.chain([line.len()]), 1, cells);
+            let lengths = line.as_bytes().split(|&it| it == self.separator).map(<[u8]>::len);
+            keep(
+                line,
+                lengths.scan(0, |from, len| Some(std::mem::replace(from, *from + len + 1) + len)),
+                1,
+                cells,
+            );
             cells.are_parted_by_commas = self.separator == b',';
         }
         true
@@ -134,12 +139,12 @@ impl Quoted {
 
 fn keep(text: &str, ends: impl Iterator<Item = usize>, separator_bytes: usize, cells: &mut Cells) {
     cells.text.push_str(text);
-    let mut from = 0;
+    let (mut from, bytes) = (0, text.as_bytes());
     for end in ends.take(MAX_COLUMNS + 1) {
-        let cell = &text[from..end];
-        let is_bare = |byte: Option<&u8>| byte.is_none_or(u8::is_ascii_graphic);
         let mut span = from..end;
-        if !is_bare(cell.as_bytes().first()) || !is_bare(cell.as_bytes().last()) {
+        // Nearly every cell begins and ends with a byte that is no padding.
+        if from < end && !(bytes[from].is_ascii_graphic() && bytes[end - 1].is_ascii_graphic()) {
+            let cell = &text[from..end];
             let trimmed = cell.trim();
             let start = from + cell.len() - cell.trim_start().len();
             // A quote opens a cell only as its first byte, and so not in `a, "b"`.

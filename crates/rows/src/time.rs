@@ -190,6 +190,7 @@ impl Time {
     }
 
     /// Gives it a zone, unless it has one or is a whole day.
+    #[inline]
     pub(crate) fn in_zone(mut self, zone: Zone) -> Self {
         match (&mut self, zone) {
             (
