@@ -43,13 +43,13 @@ Only the chosen design was built. The others were rejected by reasoning, and hav
 - Two unnamed columns of dates were taken to be rare. The first new real table that was tried, of water samples, has `Activity_StartDate` and `LastChangeDate`, and was refused whole. Words such as `change`, `cal` and `end` now rank a column last.
 - Any comment with a date and a number was taken for a struck-out row. Star-Oddi's preamble has such lines, so the date must be where the rows have theirs.
 - The upper of two lines that name the time was taken for the headings. That made `Time zone,UTC` the headings of a table of two columns.
-- The extra work was taken to be only in a file's first rows. The first build ran 7% to 24% more instructions on long files, and 37% more on short ones.
+- The extra work was taken to be only in a file's first rows. The first build ran 7% to 24% more instructions on long files, and over a third more on short ones.
 
 ## What was checked
 
 - Of 345 real files, with about 110,000 rows, every row is as it was. One file that was spoilt on purpose has two rulers that are no longer complained of.
 - Of 26 text files from the test data of PyPI packages for loggers, 20 read as before. Three of Diver's lose the complaint about their footer, and two of water samples gain the rows that had been refused. The last is a licence.
-- A model wrote 36 samples in the manner of makers' formats, from memory, each with 1, 2 and 40 rows. Each difference from the earlier parser was read.
+- A model wrote 38 samples in the manner of makers' formats, from memory, each with 1, 2 and 40 rows. Each difference from the earlier parser was read.
 - 109,572 random joinings and mutations of those samples were read whole, and again with stretches passed over as the cache does. None differed, and none made it panic.
 
 ## What it costs
