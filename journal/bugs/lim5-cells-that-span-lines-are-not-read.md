@@ -17,3 +17,4 @@ To do better it would have to know each file's format. Logs that are compressed 
 **Cost.** Each line's quotes are counted.
 
 **Test.** `a_quoted_cell_may_span_lines_but_never_swallows_a_row` in `crates/rows/tests/accounting.rs` shows the part that is fixed.
+`testing/known/bugs/lim5_rows_reads_no_log_that_xz_has_packed.py` shows a part that is open. No decoder was tried for it.
