@@ -32,4 +32,4 @@ Standard input, and a tar entry with no time, are always saved: a heartbeat has 
 ## A name that a tar stream repeats
 
 `put` used to guess, from the entry's time and from whether the stream had folders, if a repeated name was a version or another file. left10 showed a wrong guess. Now it fails unless `--new-versions` says which.
-It remembers at most 50,000 names, and then begins again, since a stream may never end.
+It kept at most 50,000 names, and then began again, since a stream may never end. The rest are now [on the disk](bugs/left10-tar-of-files-that-are-being-written.md).

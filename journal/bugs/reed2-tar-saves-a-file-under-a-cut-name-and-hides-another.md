@@ -6,4 +6,11 @@
 
 **Cause.** The `tar` crate splits PAX records at line feeds, and not by their lengths, and stops at the first empty piece (`PaxExtensions::next` in 0.4.47). So `entry.path()` (`crates/cli/src/commands/put/feed.rs:182`) never sees the later records. `is_pax_sparse` passes over the same errors, so by the code it can miss a sparse file too. This comes from reading the code, and was not proved by a patch.
 
-**A fix to try.** Parse the records by their lengths. Or refuse an entry that has a record which does not parse, unless its `path` came before that.
+**Fix.** `put/pax.rs` reads the records by their lengths. The `tar` crate does not give out their bytes, so they are noted as it reads them. The name, a link's target and the signs of a sparse file come from there.
+A damaged record is refused. So is a `size` that the crate missed, which takes a file of over 8 GiB, since the crate decides where the entry ends. A line inside a value no longer passes for a `path`.
+
+Refusing every record that the crate cannot parse was shorter, but a Mac's attributes often have a line feed in them.
+
+**Cost.** An entry's headers are copied once, and may take at most 16 MiB.
+
+**Tests.** Its script in `testing/known/settled`, and `a_line_feed_in_a_value_neither_hides_a_record_nor_makes_one`.

@@ -1,7 +1,7 @@
 //! Reading files, folders and tar streams, and sending them to the node.
 
 use std::cell::RefCell;
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::path::{Component, Path, PathBuf};
@@ -9,11 +9,14 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
 use blindmesh_node::is_key_file;
+use blindmesh_platform::files::path_from_bytes;
 use blindmesh_platform::process;
 use indicatif::ProgressBar;
 use walkdir::WalkDir;
 
 use super::Heading;
+use super::pax::{Headers, Noting, Records};
+use super::seen::Seen;
 use super::steady::Steady;
 use crate::local::{CHUNK_BYTES, Sender};
 use crate::output::{WARN, paint};
@@ -41,8 +44,8 @@ struct Feed<'a, 'b> {
     sender: &'a RefCell<&'b mut Sender>,
     progress: &'a ProgressBar,
     chunk: Vec<u8>,
-    /// The names that earlier tar streams have had. `None` if there is only one source, which may never end.
-    tarred: Option<HashSet<String>>,
+    /// The names that tar streams have had.
+    tarred: Seen,
 }
 
 /// A stream that may go quiet. All that was sent so far leaves before each wait for more.
@@ -106,22 +109,14 @@ pub fn all(
     new_versions: bool,
     sender: &mut Sender,
     progress: &ProgressBar,
+    scratch: PathBuf,
 ) -> Result<()> {
     let sender = RefCell::new(sender);
-    let tarred = (sources.len() > 1 && !new_versions).then(HashSet::new);
+    let tarred = Seen::new(scratch);
     let mut feed =
         Feed { sender: &sender, progress, is_awaited, new_versions, chunk: vec![0; CHUNK_BYTES], tarred };
     sources.iter().try_for_each(|source| feed.source(source))?;
     Ok(sender.into_inner().end()?)
-}
-
-/// A stream may never end, so only so many of its names are remembered.
-fn is_repeated(name: &str, recent: &mut HashSet<u64>) -> bool {
-    const MOST_NAMES: usize = 50_000;
-    if recent.len() == MOST_NAMES {
-        recent.clear();
-    }
-    !recent.insert(std::hash::BuildHasher::hash_one(recent.hasher(), name))
 }
 
 impl Feed<'_, '_> {
@@ -173,52 +168,35 @@ impl Feed<'_, '_> {
 
     fn tar(&mut self, stream: impl Read) -> Result<()> {
         let stream = BufReader::with_capacity(CHUNK_BYTES, Live { stream, sender: self.sender });
-        let mut archive = tar::Archive::new(Ending { stream, has_ended: false });
-        let (mut names, mut recent, mut first_link) = (Vec::new(), HashSet::new(), None);
+        let (headers, mut first_link) = (RefCell::new(Headers::default()), None);
+        let mut archive =
+            tar::Archive::new(Noting { stream: Ending { stream, has_ended: false }, headers: &headers });
+        headers.borrow_mut().begin();
         for entry in archive.entries()? {
             let mut entry = entry?;
+            let records = headers.borrow_mut().end()?;
+            let path = path_of(&mut entry, &records)?;
             let kind = entry.header().entry_type();
             if kind.is_file() || kind.is_gnu_sparse() || kind.is_contiguous() {
-                let (name, size) = (object_name(&entry.path()?)?, entry.size());
-                if is_key_file(&name) {
-                    self.skip_since(name.as_ref(), "is a machine's secret key");
-                    continue;
-                }
-                ensure!(
-                    !is_pax_sparse(&mut entry)?,
-                    "{name:?} is a sparse file in a form that cannot be read, so it and the files after it are not \
-                     saved. Make the stream with `tar --format=gnu`, or put the folder itself"
-                );
-                if let Some(tarred) = &self.tarred {
-                    ensure!(
-                        !tarred.contains(&name),
-                        "{name:?} would hide the file of that name in an earlier tar stream, so it and the files after \
-                         it are not saved. Give one of the two another name, or add --new-versions"
-                    );
-                    names.push(name.clone());
-                }
-                // Programs that make tar streams give 0 for no time at all.
-                let written =
-                    entry.header().mtime().ok().filter(|&seconds| seconds > 0).map(Duration::from_secs);
-                ensure!(
-                    self.new_versions || !is_repeated(&name, &mut recent),
-                    "{name:?} would hide the earlier file of that name, so it and the files after it are not saved. \
-                     Give one of the two another name, or add --new-versions if it is the next version"
-                );
-                self.object(&name, written, entry, Some(size))?;
+                self.tarred_file(&object_name(&path)?, &mut entry, &records)?;
             } else if kind.is_hard_link() {
                 // A file that was named twice to `tar` is a link to itself.
-                let name = object_name(&entry.path()?)?;
-                if entry.link_name()?.is_none_or(|to| !object_name(&to).is_ok_and(|to| to == name)) {
-                    self.skip(&entry.path()?);
+                let name = object_name(&path)?;
+                let to = records.get("linkpath").map(|it| path_from_bytes(it.to_vec()));
+                if to
+                    .or(entry.link_name()?.map(Into::into))
+                    .is_none_or(|to| !object_name(&to).is_ok_and(|to| to == name))
+                {
+                    self.skip(&path);
                     first_link.get_or_insert(name);
                 }
             } else if !kind.is_dir() && !kind.is_pax_global_extensions() {
-                self.skip(&entry.path()?);
+                self.skip(&path);
             }
+            io::copy(&mut entry, &mut io::sink())?;
+            headers.borrow_mut().begin();
         }
-        self.tarred.iter_mut().for_each(|tarred| tarred.extend(names.drain(..)));
-        let Ending { stream: rest, has_ended } = archive.into_inner();
+        let Ending { stream: rest, has_ended } = archive.into_inner().stream;
         // A whole stream has blocks of zeros after its last file, and the reading stops at the first of them.
         ensure!(
             !has_ended,
@@ -235,6 +213,37 @@ impl Feed<'_, '_> {
             );
         }
         Ok(())
+    }
+
+    fn tarred_file(
+        &mut self,
+        name: &str,
+        entry: &mut tar::Entry<impl Read>,
+        records: &Records,
+    ) -> Result<()> {
+        if is_key_file(name) {
+            self.skip_since(name.as_ref(), "is a machine's secret key");
+            return Ok(());
+        }
+        ensure!(
+            !records.are_of_a_sparse_file(),
+            "{name:?} is a sparse file in a form that cannot be read, so it and the files after it are not \
+             saved. Make the stream with `tar --format=gnu`, or put the folder itself"
+        );
+        let size = entry.size();
+        ensure!(
+            records.allow_size(size),
+            "{name:?} has its size in a form that cannot be read, so it and the files after it are not \
+             saved. Make the stream with `tar --format=gnu`, or put the folder itself"
+        );
+        ensure!(
+            self.new_versions || self.tarred.insert(name).context("the names so far could not be noted")?,
+            "{name:?} would hide the earlier file of that name, in this or an earlier tar stream, so it and the files \
+             after it are not saved. Give one of the two another name, or add --new-versions if it is the next version"
+        );
+        // Programs that make tar streams give 0 for no time at all.
+        let written = entry.header().mtime().ok().filter(|&seconds| seconds > 0).map(Duration::from_secs);
+        self.object(name, written, entry, Some(size))
     }
 
     /// An object that falls short of `expected_size` is never ended, and so never saved.
@@ -310,11 +319,15 @@ fn is_all_zeros(stream: impl BufRead) -> io::Result<bool> {
     Ok(stream.bytes().find(|byte| !matches!(byte, Ok(0))).transpose()?.is_none())
 }
 
-/// Such an entry looks like a plain file, but it holds a map of the file's holes, and only the bytes between them.
-fn is_pax_sparse(entry: &mut tar::Entry<impl Read>) -> io::Result<bool> {
-    // A record with a line's end in it, such as a Mac's attribute, does not parse. It is none of those that we look for.
-    let mut records = entry.pax_extensions()?.into_iter().flatten().flatten();
-    Ok(records.any(|record| record.key_bytes().starts_with(b"GNU.sparse.")))
+/// The name that these PAX records give an entry, or else the one that it has without them.
+fn path_of(entry: &mut tar::Entry<impl Read>, records: &Records) -> Result<PathBuf> {
+    if let Some(path) = records.get("path") {
+        return Ok(path_from_bytes(path.to_vec()));
+    }
+    // The `tar` crate may have taken a line within some value for a record.
+    let is_misread =
+        entry.pax_extensions()?.into_iter().flatten().flatten().any(|it| it.key_bytes() == b"path");
+    Ok(if is_misread { entry.header().path()? } else { entry.path()? }.into_owned())
 }
 
 /// As `tar` does, this drops a leading `/` or `./`.
