@@ -10,6 +10,9 @@
 
 **Cause, from reading that commit.** `s3/body.rs:147` checks only a length that is given.
 
-**A fix to try.** Refuse it unless it is chunked.
+**Fix.** An upload or a part that has neither a `Content-Length` nor a `Transfer-Encoding` gets 411 (`s3/body.rs`). HTTP says that such a request has no body, so its bytes never reach us.
+The same kind had one more case. A body in `aws-chunked` frames that was not declared as streaming was saved with its frames. It is now held to its `x-amz-decoded-content-length`, and so refused.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** `curl -X PUT` with no data at all no longer saves an empty file, just as at Amazon. It needs `-d ''`.
+
+**Test.** Its script in `testing/known/settled`.

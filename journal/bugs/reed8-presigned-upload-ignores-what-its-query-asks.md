@@ -6,4 +6,11 @@
 
 **Cause.** `unknown_call_in` (`crates/frontends/src/s3/guard.rs:167`) refuses only unknown parameters that have no value, and `KeptHeaders::of_request` and `Digests::claimed_in` read only headers. This comes from reading the code, and was not proved by a patch.
 
-**A fix to try.** Once the signature is checked, take the metadata and checksums from the query too. Refuse a write with any other `x-amz-` parameter that is not part of the signature.
+**Fix.** Each of the six calls that write passes through `s3/query.rs`. Metadata and checksums in the query become headers, if the signature is of version 4, which covers the query. Any other `x-amz-` value there is refused,
+unless the same header came too, or it would change nothing as a header either. So a parameter that nobody has thought of is refused, and not ignored.
+
+One value is still passed over: a checksum of no bytes. A presigner that is given no body may sign that, whatever is then uploaded. No such presigner was tried.
+
+**Cost.** A presigned copy must send `x-amz-copy-source` as a header. `s3s` chooses the call before we may change the request.
+
+**Test.** Its script in `testing/known/settled`.

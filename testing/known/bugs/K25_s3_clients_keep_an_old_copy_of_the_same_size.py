@@ -1,7 +1,7 @@
-"""A file is saved again with other bytes of the same length. `aws s3 sync` and `rclone copy --checksum` exit 0, and
-keep the old copy. That breaks P50.
+"""A file is saved again with other bytes of the same length. `aws s3 sync` exits 0, and
+keeps the old copy. That breaks P50.
 
-Right: they fetch the new version, as they do if its size differs (--control).
+Right: it fetches the new version, as it does if its size differs (--control).
 """
 
 # Play: 10 s, race, aws_s3_sync
@@ -20,12 +20,6 @@ def story(command):
         AWS_SECRET_ACCESS_KEY=keys["secret_key"],
         AWS_DEFAULT_REGION="us-east-1",
     )
-    env |= dict(
-        RCLONE_S3_PROVIDER="Other",
-        RCLONE_S3_ENDPOINT=url,
-        RCLONE_S3_ACCESS_KEY_ID=keys["access_key"],
-        RCLONE_S3_SECRET_ACCESS_KEY=keys["secret_key"],
-    )
     copy = lambda: sp.run([*command(url), mesh.root / "out"], env=env, capture_output=True)
     assert (first := copy()).returncode == 0, first.stderr
     time.sleep(3)
@@ -41,8 +35,4 @@ def aws_s3_sync():
     )
 
 
-def rclone_checksum():
-    return story(lambda url: ["rclone", "copy", "--checksum", ":s3:blindmesh/gauge"])
-
-
-play(aws_s3_sync, rclone_checksum)
+play(aws_s3_sync)

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use hyper::HeaderMap;
+use hyper::header::{CONTENT_LENGTH, TRANSFER_ENCODING};
 use s3s::checksum::ChecksumHasher;
 use s3s::crypto::{Checksum as _, Md5};
 use s3s::dto::StreamingBlob;
@@ -94,6 +95,15 @@ impl Digests {
     }
 }
 
+pub(super) fn is_checksum_of_nothing(algorithm: &str, value: &str) -> bool {
+    Algorithm::named(algorithm).is_ok_and(|algorithm| {
+        let claims = vec![Claim { algorithm, value: Some(value.to_owned()) }];
+        let mut digests = Digests { claims, ..Digests::default() };
+        digests.keep(Some(algorithm));
+        digests.check(&HeaderMap::new()).is_ok()
+    })
+}
+
 pub(super) fn mismatch(what: &str) -> S3Error {
     s3_error!(BadDigest, "The {what} does not match the bytes. Nothing was saved.")
 }
@@ -123,6 +133,17 @@ impl Body {
         stream: Option<StreamingBlob>,
         claimed_len: Option<i64>,
     ) -> S3Result<Self> {
+        // HTTP takes such a request to have no body, whatever follows it.
+        if ![CONTENT_LENGTH, TRANSFER_ENCODING].iter().any(|it| request.headers.contains_key(it)) {
+            return Err(s3_error!(
+                MissingContentLength,
+                "An upload needs a Content-Length. Nothing was saved."
+            ));
+        }
+        // Chunks that `s3s` has not been told to decode come with their frames, and are longer.
+        let decoded_len =
+            request.headers.get("x-amz-decoded-content-length").and_then(|it| text(it).parse().ok());
+        let claimed_len = decoded_len.or(claimed_len);
         let (trailers, digests) = (request.trailing_headers.clone(), Digests::claimed_in(&request.headers)?);
         let stream = stream::iter(stream).flatten().map_err(|error| broken(&error.to_string())).boxed();
         Ok(Self { stream, trailers, digests, claimed_len, len: 0 })

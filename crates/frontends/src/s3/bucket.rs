@@ -12,9 +12,11 @@ use super::BUCKET;
 use super::doubt::Warnings;
 use super::error::to_s3;
 use super::growing::SteadyTags;
+use super::late_md5::LateMd5s;
 use super::leases::Leases;
 use super::listings::Listings;
 use super::multipart::Uploads;
+use super::query::{Brings, obeyed};
 use super::read::target;
 use super::recent::Recent;
 use super::spool::Spools;
@@ -30,6 +32,7 @@ pub(super) struct Bucket {
     pub spools: Spools,
     pub turns: Turns,
     pub steady_tags: Arc<SteadyTags>,
+    pub late_md5s: Arc<LateMd5s>,
     pub leases: Arc<Leases>,
     /// The older listing's marker has no room for its page's seam. So that is kept here, with when it was given.
     pub seams: Arc<Mutex<Seams>>,
@@ -106,18 +109,18 @@ impl S3 for Bucket {
     }
 
     async fn put_object(&self, request: S3Request<PutObjectInput>) -> Answer<PutObjectOutput> {
-        self.put(request).await.map(S3Response::new)
+        self.put(obeyed(request, Brings::Bytes)?).await.map(S3Response::new)
     }
 
     async fn create_multipart_upload(
         &self,
         request: S3Request<CreateMultipartUploadInput>,
     ) -> Answer<CreateMultipartUploadOutput> {
-        self.begin_upload(request).map(S3Response::new)
+        self.begin_upload(obeyed(request, Brings::NoBytes)?).map(S3Response::new)
     }
 
     async fn upload_part(&self, request: S3Request<UploadPartInput>) -> Answer<UploadPartOutput> {
-        self.take_part(request).await.map(S3Response::new)
+        self.take_part(obeyed(request, Brings::Bytes)?).await.map(S3Response::new)
     }
 
     async fn complete_multipart_upload(
@@ -125,7 +128,7 @@ impl S3 for Bucket {
         request: S3Request<CompleteMultipartUploadInput>,
     ) -> Answer<CompleteMultipartUploadOutput> {
         // It can take longer than the client waits. So it outlives the connection, and a retry gets its answer.
-        let this = self.clone();
+        let (this, request) = (self.clone(), obeyed(request, Brings::NoBytes)?);
         let completing = tokio::spawn(async move { this.complete_upload(request).await });
         completing.await.map_err(S3Error::internal_error)?.map(S3Response::new)
     }
@@ -150,6 +153,7 @@ impl S3 for Bucket {
     }
 
     async fn copy_object(&self, request: S3Request<CopyObjectInput>) -> Answer<CopyObjectOutput> {
+        let request = obeyed(request, Brings::NoBytes)?;
         self.warned(async |warnings| self.copy(request, warnings).await).await
     }
 
@@ -157,6 +161,7 @@ impl S3 for Bucket {
         &self,
         request: S3Request<UploadPartCopyInput>,
     ) -> Answer<UploadPartCopyOutput> {
+        let request = obeyed(request, Brings::NoBytes)?;
         self.warned(async |warnings| self.copy_part(request.input, warnings).await).await
     }
 

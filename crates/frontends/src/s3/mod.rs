@@ -20,10 +20,12 @@ mod growing;
 mod guard;
 mod key;
 mod keyed_page;
+mod late_md5;
 mod leases;
 mod list;
 mod listings;
 mod multipart;
+mod query;
 mod read;
 mod recent;
 mod socket;
@@ -112,6 +114,7 @@ pub async fn start(node: &Node, address: SocketAddr, despite: &[String]) -> Resu
         spools,
         turns,
         steady_tags: Arc::default(),
+        late_md5s: Arc::default(),
         leases: Arc::default(),
         seams: Arc::default(),
         listings: Arc::new(listings::Listings::load(node, &credentials.secret_key)),

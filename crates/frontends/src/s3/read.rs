@@ -21,6 +21,7 @@ use super::doubt::Warnings;
 use super::error::to_s3;
 use super::growing::{version_tagged, wants_steady_tags};
 use super::key::name_of;
+use super::late_md5::header_of_no_file;
 use super::leases::Replying;
 use super::list::{DOUBTFUL_TAG, page_size};
 use super::unread::Unread;
@@ -168,7 +169,7 @@ impl Bucket {
                 return Err(refusal);
             }
             let headers = HeaderMap::from_iter([(CONTENT_LENGTH, HeaderValue::from(1))]);
-            let headers = unrecognisable(&headers, doubtful_date(&request.headers));
+            let headers = unrecognisable(&headers, &request.headers);
             return Ok(S3Response::with_headers(HeadObjectOutput::default(), headers));
         }
         let opened = self.steady(self.open_even_if_doubtful(&target, warnings).await?, &asked).await?;
@@ -181,8 +182,11 @@ impl Bucket {
         };
         let Description { content_range, mut headers, .. } = opened.describe(asked, warnings).await?;
         if version_id.is_none() {
-            headers = unrecognisable(&headers, doubtful_date(&request.headers));
+            headers = unrecognisable(&headers, &request.headers);
         } else if matches!(target, Target::Name(_)) {
+            if is_rclone(&request.headers) && opened.details.md5.is_none() {
+                headers.extend(self.late_md5s.header_for(&self.reader()?, &opened.file).await);
+            }
             self.leases.give(&opened.tag, Instant::now());
         }
         let status = content_range.as_ref().map(|_| StatusCode::PARTIAL_CONTENT);
@@ -397,11 +401,13 @@ pub(super) fn doubtful_date(request: &HeaderMap) -> SystemTime {
 }
 
 /// The headers of a doubtful file. As in a listing, they have nothing by which a client could take its copy for current.
-fn unrecognisable(headers: &HeaderMap, date: SystemTime) -> HeaderMap {
+fn unrecognisable(headers: &HeaderMap, request: &HeaderMap) -> HeaderMap {
+    let date = doubtful_date(request);
     let kept = |name| Some((HeaderName::clone(name), headers.get(name)?.clone()));
     let mut bare: HeaderMap = [CONTENT_LENGTH, CONTENT_TYPE, ACCEPT_RANGES].iter().filter_map(kept).collect();
     bare.extend(HeaderValue::try_from(httpdate::fmt_http_date(date)).map(|date| (LAST_MODIFIED, date)));
     bare.extend(HeaderValue::try_from(format!("\"{DOUBTFUL_TAG}\"")).map(|tag| (ETAG, tag)));
+    bare.extend(is_rclone(request).then(header_of_no_file));
     bare
 }
 
