@@ -74,7 +74,7 @@ ends when the gateway has synced, or has imported a courier's file, and then sav
   An archive can hold a signed report back, or repeat an old one, until the gateway's next.
 - Where two disks went on with one file, listing it may fetch up to 16 MiB of each, to see whether they differ. A running node remembers that.
 - `aws s3 sync --size-only` keeps any copy of the same size, so also that of a doubtful file. Plain `aws s3 sync` keeps one unless that is dated later, as it does with Amazon, and with
-  `--exact-timestamps` if both have one second. `rclone copy --checksum` goes by the size alone for a file that did not come through S3, which has no MD5.
+  `--exact-timestamps` if both have one second.
 - S3 lists a name of over 1,024 bytes with its station, and refuses to read it: use `get`. Under a prefix that has an odd key, or with a delimiter other than `/`, each page of a listing goes through every name.
 - A read of a file of over 1,024 parts fails, and says to read again, if one of its parts is retracted, restored or made suspect meanwhile.
 - `If-Unmodified-Since` always fails for a file of which a part was ever retracted. Use `If-Match`.
@@ -315,4 +315,4 @@ These held at `0603049e1`.
 **Orders and upgrades**
 
 - A gateway keeps 64 lapsed orders. It refuses a file if the inbox overlaps a watched folder or its own files, or would take over a quarter of the card's room. `sync-interval` can be ordered from `1s` to `1h`, and `watch-gather-for` up to `24h`.
-- A gateway tries a release three times if it could not replicate, lost power at ten starts in a row, or met a fault of the card. It refuses one that would take over a quarter of its free room. Standbys come at the 8th start, the 16th and so on, and at least at every 512th.
+- A gateway tries a release three times if it could not replicate, lost power at ten starts in a row, or met a fault of the card. It refuses one that would take over a quarter of its free room, in which its spare copies count as free. Standbys come at the 8th start, the 16th and so on, and at least at every 512th.

@@ -4,7 +4,7 @@
 
 **Cause.** Only an object's own file had the copies dropped. A spool did not.
 
-**Fix.** A spool does so before each write. An upload now waits for a commit without keeping a thread (`node/spares.rs`), since many could otherwise leave none for that commit.
+**Fix.** A spool does so before each write. An upload now waits for a commit without keeping a thread (`node/room.rs`), since many could otherwise leave none for that commit.
 
 **Test.** `copies_of_what_is_replicated_make_way_for_the_parts_of_an_upload` failed without the fix.
 

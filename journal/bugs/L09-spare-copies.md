@@ -7,7 +7,7 @@ then refused saves after 16 MB offline.
 
 **Fix.** A gateway's store has only what three archives signed for, so it counts as spare (`store/room.rs`). At each start and
 commit it drops its oldest segments until 64 MiB of the card are free, which is also for a logger that writes there. Before a save
-or a piece of a large object is written, `node/spares.rs` drops more until that fits, whether or not the node is running. No other
+or a piece of a large object is written, `node/room.rs` drops more until that fits, whether or not the node is running. No other
 role drops anything, so pins are not touched, and nor does a gateway that was told to keep more than its own.
 
 **Test.** `copies_of_what_is_replicated_make_way_for_new_readings` failed with "not saved: the disk is full", and

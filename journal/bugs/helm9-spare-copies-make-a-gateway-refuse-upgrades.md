@@ -10,6 +10,10 @@
 
 **Cause, from reading that commit.** `node/src/upgrade/need.rs:99` goes by free room, so no program of over 16 MiB fits. `node/src/orders/inbox.rs:67` does the same for `send`.
 
-**A fix to try.** The same.
+**Fix.** A release and a sent file are both held against [the one function for free room](../free-room.md), which counts spare copies. Those make way before the patch or the file is fetched, and before the program is written.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** A gateway loses its oldest spare copies a little sooner.
+
+**Test.** Its script in `testing/known/settled`.
+
+**Gateways that run the old program** cannot take this fix by themselves. No build is small enough, but [a release of 351 bytes](../../experiments/room-by-release/README.md) can give them a `disk-budget` first.

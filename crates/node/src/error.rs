@@ -93,6 +93,9 @@ pub enum Error {
     CannotRead,
     #[error("not saved: {0}")]
     NotSaved(Arc<blindmesh_store::Error>),
+    /// The object takes at least so much, once it is packed.
+    #[error("not saved: the disk is full")]
+    NoRoom { least_bytes: u64 },
     #[error(
         "not saved: an earlier part of it could not be written. Look at `blindmesh status`, and save it again"
     )]

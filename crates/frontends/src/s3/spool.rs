@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::path::Path;
 use std::sync::Arc;
 
-use blindmesh_node::{Node, blocking};
+use blindmesh_node::{Node, Room, blocking};
 use blindmesh_platform::files::FileExt;
 use blindmesh_platform::stand_in;
 use blindmesh_seal::object::TAG_BYTES;
@@ -90,7 +90,10 @@ impl Spool {
     /// Leaves nothing in memory. It keeps no descriptor, since an upload may have thousands of parts.
     pub async fn flush(&mut self) -> io::Result<()> {
         if let Ok(saver) = self.folder.node.saver() {
-            saver.make_way(self.unwritten.len()).await;
+            let way = saver.room().until_way_is_made(self.unwritten.len() as u64).await;
+            if self.len > Room::BULKY_BYTES {
+                way?;
+            }
         }
         let (folder, path, bytes) =
             (self.folder.clone(), self.path.take(), std::mem::take(&mut self.unwritten));

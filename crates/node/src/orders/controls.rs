@@ -26,7 +26,7 @@ pub(crate) struct Controls {
     values: Mutex<Vec<Value>>,
     has_changed: AtomicBool,
     budget: Arc<Budget>,
-    saver: Arc<Saver>,
+    pub(super) saver: Arc<Saver>,
 }
 
 impl Controls {

@@ -5,7 +5,7 @@ use std::process::Stdio;
 use std::time::Duration;
 use std::{fs, io};
 
-use blindmesh_platform::files::{free_bytes, sync_dir};
+use blindmesh_platform::files::sync_dir;
 use blindmesh_platform::names::file_name;
 use blindmesh_platform::script::Script;
 use blindmesh_sync::orders::{Outcome, Reason};
@@ -13,7 +13,7 @@ use tokio::time::timeout;
 
 use super::StationOptions;
 use super::attachment::Failure;
-use crate::Folder;
+use crate::{Folder, Room};
 
 const MAX_NAME_BYTES: usize = 200;
 /// What the inbox and the files on their way may take: this part of the room that the card would have without them.
@@ -29,7 +29,8 @@ pub(super) struct Inbox {
     command: Option<String>,
     /// It may neither lie in these nor have them in it.
     shunned: Vec<PathBuf>,
-    data_dir: PathBuf,
+    /// Where files wait until they are whole.
+    room: Room,
 }
 
 /// Whether a file may be sent under this name: one that is neither a path, nor hidden, nor like a flag.
@@ -44,13 +45,13 @@ pub fn check_file_name(name: &str) -> Result<(), String> {
 }
 
 impl Inbox {
-    pub fn new(folder: &Folder, options: &StationOptions) -> Self {
+    pub fn new(folder: &Folder, options: &StationOptions, room: Room) -> Self {
         let own = [folder.identity_dir(), folder.data_dir()];
         Self {
             path: folder.path().join(options.inbox.as_deref().unwrap_or(Path::new("inbox"))),
             command: options.on_receive.clone(),
             shunned: options.watched.iter().cloned().chain(own).collect(),
-            data_dir: folder.data_dir(),
+            room,
         }
     }
 
@@ -62,11 +63,17 @@ impl Inbox {
         let there: u64 = entries.map(|entry| weigh(entry.metadata().map_or(0, |it| it.len()))).sum();
         let coming = sizes.iter().map(|&size| weigh(size)).fold(0, u64::saturating_add);
         // The spool is in the data folder, which may be on another disk.
-        let nearest = path.ancestors().find(|it| it.exists()).unwrap_or(&path);
-        let free =
-            [nearest, &self.data_dir].into_iter().filter_map(|it| free_bytes(it).ok()).min().unwrap_or(0);
+        let free = self.room.free_bytes().min(self.room.at(&path).free_bytes());
         let has_room = there.saturating_add(coming) <= free.saturating_add(there) / PART_OF_THE_CARD;
         if has_room { Ok(()) } else { Err(Reason::NoRoom) }
+    }
+
+    /// Has spare copies make way for files of this size in all. Each arrives, and is then opened beside that.
+    pub async fn make_way(&self, bytes: u64) {
+        if bytes > 0 {
+            // If there is none, the order waits for the file, or says that it could not be written.
+            self.room.until_way_is_made(bytes.saturating_mul(2)).await.ok();
+        }
     }
 
     /// Where it really is, unless that is out of bounds. It blocks.

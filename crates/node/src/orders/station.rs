@@ -88,6 +88,8 @@ struct Outlook {
     description: Option<Mail>,
     /// An order whose file is here, and is next.
     deliverable: Option<OpenOrder>,
+    /// The size of the files that open orders bring.
+    coming_bytes: u64,
     /// Until an order ends, or the card is to be told how long it has run.
     next_expiry: Option<Duration>,
 }
@@ -124,7 +126,7 @@ impl Station {
             carried_time_s: AtomicU64::new(0),
             delivery: Arc::default(),
             secret: OrderSecret::of(&driver.cx().signer),
-            inbox: Inbox::new(&driver.cx().folder, options),
+            inbox: Inbox::new(&driver.cx().folder, options, controls.saver.room()),
             controls,
             status: OnceLock::new(),
             store,
@@ -239,7 +241,9 @@ impl Station {
 
     async fn review(self: &Arc<Self>, carried: Vec<Mail>) -> Outlook {
         let station = self.clone();
-        blocking(move || station.review_here(&mut station.state.lock(), &carried)).await
+        let outlook = blocking(move || station.review_here(&mut station.state.lock(), &carried)).await;
+        self.inbox.make_way(outlook.coming_bytes).await;
+        outlook
     }
 
     /// Every change goes through here, so that the settings, the card and the description all follow from the same orders.
@@ -276,6 +280,7 @@ impl Station {
                 .next_files()
                 .find(|it| it.attachment.is_some_and(|it| whole.contains(&it)))
                 .cloned(),
+            coming_bytes: state.standing.attachments().iter().map(|it| it.size).fold(0, u64::saturating_add),
             next_expiry: state
                 .standing
                 .open()

@@ -14,7 +14,7 @@ use super::packer::Packer;
 use super::secrets::{Seam, is_key_file};
 use super::{Meta, Saved, Saver, Saving, Unsaved};
 use crate::threads::joined;
-use crate::{Error, Result};
+use crate::{Error, Result, Room};
 
 /// A large object goes to its file in pieces of this size, one being written while the next is encrypted.
 const SPILL_BYTES: usize = 512 << 10;
@@ -44,6 +44,7 @@ pub struct Upload {
 struct Spill {
     writing: Option<JoinHandle<blindmesh_store::Result<StagedWriter>>>,
     idle: Option<StagedWriter>,
+    len: u64,
 }
 
 impl Upload {
@@ -189,6 +190,9 @@ impl Upload {
                 saver.cx().tasks.long_job(move || writer.finish()).await.map_err(Error::not_saved)?,
             )
         } else {
+            if sealed.item.size > Room::BULKY_BYTES {
+                file.make_way(&saver, sealed.item.size).await?;
+            }
             SavedBody::Small(ciphertext.into_boxed_slice().into())
         };
         let Resting { awaits, repeated_bytes, bases } =
@@ -256,13 +260,18 @@ impl Spill {
 
     async fn append(&mut self, saver: &Saver, ciphertext: Vec<u8>) -> Result<()> {
         let (writer, outbox) = (self.take().await?, saver.outbox().clone());
-        saver.make_way(ciphertext.len()).await;
+        self.make_way(saver, ciphertext.len() as u64).await?;
         self.writing = Some(tokio::task::spawn_blocking(crate::threads::counted(move || {
             let mut writer = writer.map_or_else(|| outbox.large_writer(), Ok)?;
             writer.append(&ciphertext)?;
             Ok(writer)
         })));
         Ok(())
+    }
+
+    async fn make_way(&mut self, saver: &Saver, bytes: u64) -> Result<()> {
+        self.len += bytes;
+        saver.room().until_way_is_made(bytes).await.or(Err(Error::NoRoom { least_bytes: self.len }))
     }
 
     /// Waits for the write that is under way.

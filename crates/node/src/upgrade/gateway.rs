@@ -216,7 +216,12 @@ impl Gateway {
             shelf.save().unwrap_or_else(|error| tracing::debug!(%error, "rollouts could not be stored"));
             Ok(need)
         };
-        self.work(review).await.inspect_err(warn).unwrap_or(Need::Nothing)
+        let need = self.work(review).await.inspect_err(warn).unwrap_or(Need::Nothing);
+        if need.bytes() > 0 {
+            // If there is none, the step itself fails, and says so.
+            self.saver.room().until_way_is_made(need.bytes()).await.ok();
+        }
+        need
     }
 
     fn report(&self) -> Option<Signed<Report>> {

@@ -3,7 +3,6 @@
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 
-use blindmesh_platform::files::free_bytes;
 use blindmesh_platform::launch::IS_SUPPORTED;
 use blindmesh_upgrade::{MayRun, Patch, Program, Slot, Stage, Standing, Target};
 
@@ -27,6 +26,17 @@ pub(super) struct Try {
     pub size: u64,
     /// Which try it is, from one.
     pub number: u32,
+}
+
+impl Need {
+    /// The most that it will write to the card.
+    pub fn bytes(&self) -> u64 {
+        match self {
+            Self::Nothing => 0,
+            Self::Fetch(patch) => patch.spool.size,
+            Self::Try(next) => next.size,
+        }
+    }
 }
 
 impl Gateway {
@@ -109,9 +119,8 @@ impl Gateway {
         }
         let patch = build.patch_from(program.hash).ok_or("it has no patch from this gateway's program")?;
         let lacking_bytes = patch.spool.size - self.shelf.reach(patch.spool);
-        if free_bytes(folder.path())
-            .is_ok_and(|free| build.size.saturating_add(lacking_bytes) > free / ROOM_SHARE)
-        {
+        let free_bytes = self.saver.room().at(folder.path()).free_bytes();
+        if build.size.saturating_add(lacking_bytes) > free_bytes / ROOM_SHARE {
             return Err("it would take over a quarter of the card's free room".to_owned());
         }
         if lacking_bytes > 0 {

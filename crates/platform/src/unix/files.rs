@@ -104,6 +104,18 @@ pub fn free_bytes(folder: &Path) -> io::Result<u64> {
     Ok(stats.f_bavail.saturating_mul(stats.f_frsize))
 }
 
+/// The size of the disk that has this folder.
+pub fn disk_bytes(folder: &Path) -> io::Result<u64> {
+    let stats = rustix::fs::statvfs(folder)?;
+    Ok(stats.f_blocks.saturating_mul(stats.f_frsize))
+}
+
+/// Like [`free_bytes`], for the disk that has this open file. That may have no name left.
+pub fn free_bytes_beside(file: &File) -> io::Result<u64> {
+    let stats = rustix::fs::fstatvfs(file)?;
+    Ok(stats.f_bavail.saturating_mul(stats.f_frsize))
+}
+
 /// The number of the error with which a read of a bad sector fails.
 pub const BAD_SECTOR: i32 = Errno::IO.raw_os_error();
 

@@ -178,6 +178,17 @@ pub fn free_bytes(folder: &Path) -> io::Result<u64> {
     Ok(bytes)
 }
 
+pub fn disk_bytes(folder: &Path) -> io::Result<u64> {
+    let (name, mut bytes) = (wide(&folder.join(""))?, 0);
+    // SAFETY: the name ends in a zero, and the call writes one number.
+    check(unsafe { GetDiskFreeSpaceExW(name.as_ptr(), null_mut(), &mut bytes, null_mut()) })?;
+    Ok(bytes)
+}
+
+pub fn free_bytes_beside(_: &File) -> io::Result<u64> {
+    Err(io::ErrorKind::Unsupported.into())
+}
+
 pub fn is_bad_inode(error: &io::Error) -> bool {
     const ERROR_FILE_CORRUPT: i32 = 1392;
     matches!(error.raw_os_error(), Some(BAD_SECTOR | ERROR_FILE_CORRUPT))

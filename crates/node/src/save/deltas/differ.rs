@@ -275,7 +275,8 @@ impl Differ {
         }
         let bytes = self.memos.bytes_to_secure(&memo.chain[..count]);
         if bytes > 0 {
-            self.saver.make_way(blindmesh_seal::saturating_usize(bytes)).await;
+            // A base whose second copy does not fit is given parity.
+            self.saver.room().until_way_is_made(bytes).await.ok();
         }
         if !self.memos.secure(memo.chain[..count].iter().map(|it| it.base.position).collect()).await {
             return;
