@@ -67,6 +67,6 @@ pub use store::files;
 #[doc(hidden)]
 pub use store::fuzz;
 pub use store::{
-    Bodies, CapsuleSummary, Commit, Committed, Cursor, Durable, HandoutSlot, Holdings, LargeRead, Options,
-    SPOOL, Scrub, ScrubStep, Spool, SpoolSummary, Store, WriteNumber,
+    Bodies, CapsuleSummary, Commit, Committed, Cursor, Durable, HandoutSlot, Holdings, LargeRead, Needs,
+    Options, SPOOL, Scrub, ScrubStep, Spool, SpoolSummary, Store, WriteNumber,
 };

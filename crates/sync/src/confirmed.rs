@@ -22,6 +22,8 @@ pub struct Confirmed {
     has_untold_loss: bool,
     #[serde(default)]
     is_in_doubt: bool,
+    #[serde(default)]
+    unfound_without: Option<Vec<String>>,
 }
 
 /// Why a write is not confirmed. The worst comes last.
@@ -31,9 +33,11 @@ pub enum Lack {
     Unannounced,
     /// It, or something that it rests on, has fewer than three receipts.
     Unsent,
-    /// Three archives had it, and the last that was asked knew of none that does.
+    /// Three archives had it, and the last that was asked knew of none in reach that does.
     Missing,
-    /// It has rotted here, or the archives have proved that they have lost it.
+    /// Three archives have signed that none in reach has it, though one should. One that they have not heard still may.
+    Unfound,
+    /// It has rotted here, or every archive has said that it lacks it.
     Lost,
     /// It is a delta, and one of its bases has rotted here, or could not be read by an archive that signed for it.
     Orphaned,
@@ -44,14 +48,23 @@ impl Confirmed {
         Self { released, lacks, rotted, ..Self::default() }
     }
 
-    pub(crate) fn with_losses(self, has_untold_loss: bool, is_in_doubt: bool) -> Self {
-        Self { has_untold_loss, is_in_doubt, ..self }
+    pub(crate) fn with_losses(
+        self,
+        has_untold_loss: bool,
+        is_in_doubt: bool,
+        unfound_without: Option<Vec<String>>,
+    ) -> Self {
+        Self { has_untold_loss, is_in_doubt, unfound_without, ..self }
     }
 
-    /// Whether the archives have lost writes of which only this machine knows, or has a copy. That lasts until they are back,
-    /// or are written off.
+    /// Whether the archives have lost some writes. That lasts until they are back, or are written off.
     pub fn has_untold_loss(&self) -> bool {
         self.has_untold_loss
+    }
+
+    /// If some writes are [unfound](Lack::Unfound), and not written off: the names of the archives that may have them.
+    pub fn unfound_without(&self) -> Option<&[String]> {
+        self.unfound_without.as_deref()
     }
 
     /// Whether the archives could not tell, when they were last asked what they have lost.
@@ -77,6 +90,16 @@ impl Confirmed {
             self.released.iter().any(|&end| Priority::at(end) == Priority::at(last) && last < end);
         let lacks = self.lacks.iter().filter(|(it, _)| overlap(it, &positions));
         lacks.map(|&(_, lack)| lack).chain((!is_released).then_some(Lack::Unsent)).max()
+    }
+
+    /// Whether any of these is [missing](Lack::Missing), whatever else some of them lack.
+    pub fn is_missing(&self, positions: Range<u64>) -> bool {
+        self.lacks.iter().any(|(it, lack)| *lack == Lack::Missing && overlap(it, &positions))
+    }
+
+    /// Whether any write is missing, unfound or lost, and not written off.
+    pub fn is_any_sought(&self) -> bool {
+        self.has_untold_loss || self.unfound_without.is_some() || self.is_missing(0..u64::MAX)
     }
 
     /// What the archives have yet to show of the writes that they have signed for, and of the accounts of losses.

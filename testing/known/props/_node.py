@@ -194,6 +194,12 @@ class Node(Machine):
         time.sleep(pause)
         return self("sync", "--timeout", f"{seconds}s", limit=seconds + 30)
 
+    def settle_beside_a_loss(self):
+        """The same where the archives may have lost an earlier write. A sync then tells of that, and of nothing else."""
+        time.sleep(0.8)
+        sync = self.may("sync", "--timeout", "60s", limit=90)
+        assert sync.rc == 0 or sync.rc == 3 and "every archive has lost" in sync.err and "Besides" not in sync.err, sync.err
+
     # Its folder
 
     def wipe(self):

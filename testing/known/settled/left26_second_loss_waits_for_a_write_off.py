@@ -17,7 +17,7 @@ def is_saved_again(name):
     log, earlier = mesh.logger / name, set(mesh.root.glob("a[0-9]/data/large/*"))
     append(log, noise(5_000_000))
     gauge.watch(*flags)
-    gauge.settle()
+    gauge.settle_beside_a_loss()
     gauge.watch(*flags)
     until(lambda: not list(gauge.dir.glob("data/large/*")), "the gateway keeps its copy", 150)
     gauge.stop()

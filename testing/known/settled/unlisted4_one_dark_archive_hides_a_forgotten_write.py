@@ -1,7 +1,8 @@
 """A version is confirmed. Every archive is then put back from a backup, and one of the seven stays dark. The gateway, which has
 dropped its copy, once went on syncing with exit 0, and reads gave the older version in silence. That broke B12, P18 and P40.
 
-Right: `sync` fails, and the read warns. With --control all seven come back.
+Right: `sync` exits with 3, and the read warns. It names the dark archive, which may have the write, and advises no write-off. With
+--control all seven come back, and it then tells of a loss.
 """
 
 # Play: 40 s, race
@@ -27,6 +28,12 @@ for archive, backup in zip(mesh.A, backups):
 for archive in mesh.A[: 6 if FAULT else 7]:
     archive.p or archive.start()
 mesh.settle()
-is_told = within(60, lambda: "write-off" in gauge.may("sync").err)
+
+
+def tells(sync):
+    return sync.rc == 3 and ("write-off" in sync.err) != FAULT and (mesh.A[6].name in sync.err) == FAULT
+
+
+is_told = within(60, lambda: tells(gauge.may("sync"))) and "below_three" in gauge.alerts()
 read = mesh.ada.may("get", "gauge/level.bin")
 verdict(not is_told or is_silent(read), f"sync tells of the loss: {is_told}; alerts {gauge.alerts()}; get: {said(read)}")

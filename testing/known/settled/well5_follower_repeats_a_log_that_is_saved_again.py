@@ -48,7 +48,7 @@ for _ in range(4):
     time.sleep(2)
     sync = gauge.may("sync", "--timeout", "10s")
 append(log, rows(100, 100))
-gauge.settle()
+gauge.settle_beside_a_loss()
 until(lambda: count(rows(100, 100)), "the follower stands still")
 places = collections.Counter((it["offset"], it["row"]) for it in lines if it.get("ended"))
 is_wrong = set(places.values()) != {1} or count(rows(0, 0)) != 1

@@ -100,7 +100,7 @@ impl World {
             (Lie::DeniesEverything, Message::Reply { reply, .. }) => *reply = Reply::Missing,
             (Lie::InventsLosses, Message::Losses { missing, verdict, .. }) => {
                 *missing = Vec::from_iter(Some(0..u64::MAX));
-                let loss = wire::Loss { announced: Vec::new(), traceless: missing.clone() };
+                let loss = wire::Loss { traceless: missing.clone(), ..wire::Loss::default() };
                 *verdict = Some(wire::Verdict::Lost(wire::SignedLoss { loss, signatures: Vec::new() }));
             }
             (Lie::NeverEndsAnswers, Message::Answers { is_last, .. }) => *is_last = false,

@@ -50,7 +50,7 @@ pub use erasure::run_erasure;
 pub use hiding::run_hiding;
 pub use ledger::Violation;
 pub use lists::run_lists;
-pub use losses::run_losses;
+pub use losses::{run_losses, run_proofs};
 pub use mishaps::run_mishaps;
 pub use multitude::run_multitude;
 pub use quorums::run_quorums;

@@ -2,7 +2,11 @@
 //!
 //! A gateway or a laptop writes. A third of the archives go dark, the holders first, while the rest restart and one may lie. Nothing
 //! may then be sent again, or be called lost. Next every archive is put back from a backup, or the holders are wiped, and a third
-//! may stay dark. After a sync, each write that no archive had must be back, or be called lost. No other may be.
+//! may stay dark. After a sync, each write that no archive had must be back, or be called lost, or unfound if any archive is dark.
+//! No other may be, and a kill forgets none of that.
+//!
+//! [`run_proofs`] also puts the producer's card back first, so that its log forks, and has an unannounced write lose one signer's
+//! disk while the others are dark.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -27,10 +31,38 @@ struct Story {
     archives: Vec<usize>,
     /// Each with its position.
     writes: Vec<(ObjectId, u64)>,
+    is_forked: bool,
 }
 
 /// Plays one seed.
 pub fn run_losses(seed: u64, verbose: bool) -> Result<Tally, Violation> {
+    let mut story = begin(seed, verbose)?;
+    story.archives.iter().for_each(|&archive| story.world.take_image(archive));
+    story.write()?;
+    // Each start of its producer would cost the next loss its keys, so half of the seeds have none.
+    let has_restarted = story.world.dice.bool();
+    story.outage(has_restarted)?;
+    story.loss(has_restarted)?;
+    Ok(story.world.tally)
+}
+
+/// Plays one seed with a card that is put back, or with a write that is stranded.
+pub fn run_proofs(seed: u64, verbose: bool) -> Result<Tally, Violation> {
+    let mut story = begin(seed, verbose)?;
+    if story.archives.len() >= 9 && story.world.dice.bool() {
+        story.strand()?;
+    } else {
+        story.fork()?;
+        story.archives.iter().for_each(|&archive| story.world.take_image(archive));
+        story.write()?;
+        story.world.stop(story.producer, false)?;
+        story.world.start(story.producer);
+        story.loss(true)?;
+    }
+    Ok(story.world.tally)
+}
+
+fn begin(seed: u64, verbose: bool) -> Result<Story, Violation> {
     let mut dice = Rng::with_seed(seed);
     let count = if seed % 20 == 19 { 30 } else { [3, 5, 7, 9, 12][dice.usize(..5)] };
     let terms = if dice.bool() { Terms::draw(count, &mut dice) } else { Terms::default() };
@@ -48,20 +80,15 @@ pub fn run_losses(seed: u64, verbose: bool) -> Result<Tally, Violation> {
         producer,
         archives,
         writes: Vec::new(),
+        is_forked: false,
     };
     story.world.join_all(20 * SECOND)?;
     story.write()?;
-    story.archives.iter().for_each(|&archive| story.world.take_image(archive));
-    story.write()?;
-    // Each start of its producer would cost the next loss its keys, so half of the seeds have none.
-    let has_restarted = story.world.dice.bool();
-    story.outage(has_restarted)?;
-    story.loss(has_restarted)?;
-    Ok(story.world.tally)
+    Ok(story)
 }
 
 impl Story {
-    fn write(&mut self) -> Result<(), Violation> {
+    fn save(&mut self) -> Result<(), Violation> {
         let Self { world, producer, writes, .. } = self;
         for _ in 0..world.dice.u8(1..6) {
             let ends = |world: &World| {
@@ -77,11 +104,79 @@ impl Story {
             world.tally.objects += 1;
             world.drive(world.process(*producer).expect("it runs"), |engine, now| engine.saved(now))?;
         }
+        Ok(())
+    }
+
+    fn write(&mut self) -> Result<(), Violation> {
+        self.save()?;
         let confirmed = self.sync()?;
         if !self.writes.iter().all(|&(_, at)| confirmed.covers(at..at + 1)) {
             return Err(Violation::Converges(format!("some writes are not confirmed: {confirmed:?}")));
         }
         self.world.run_for(20 * SECOND)
+    }
+
+    /// The writes that follow have the positions of others, which the archives keep.
+    fn fork(&mut self) -> Result<(), Violation> {
+        let (producer, kept) = (self.producer, self.writes.clone());
+        self.world.stop(producer, false)?;
+        self.world.take_image(producer);
+        self.world.start(producer);
+        self.write()?;
+        self.write()?;
+        self.world.replace_disk(producer)?;
+        (self.writes, self.is_forked) = (kept, true);
+        self.sync()?;
+        self.world.run_for(20 * SECOND)
+    }
+
+    /// Three archives sign while they are cut off. One of them then loses its disk, and the other two are only dark.
+    fn strand(&mut self) -> Result<(), Violation> {
+        let (producer, mut archives, first) = (self.producer, self.archives.clone(), self.writes.len());
+        self.world.dice.shuffle(&mut archives);
+        let is_inside = |it| it == producer || archives[..3].contains(&it);
+        self.world.keep_links(|a, b| is_inside(a) == is_inside(b))?;
+        self.save()?;
+        self.world.run_for(200 * SECOND)?;
+        let sent = self.confirmed();
+        let stranded = self.writes[first..]
+            .iter()
+            .filter(|(_, at)| sent.lack_of(*at..at + 1) == Some(Lack::Unannounced));
+        let stranded = Vec::from_iter(stranded.copied());
+        [producer].iter().chain(&archives[..3]).try_for_each(|&it| self.world.stop(it, false))?;
+        self.world.ledger.harmed.insert(archives[0]);
+        self.world.machines[archives[0]].disk = MemDisk::new();
+        self.world.keep_links(|_, _| true)?;
+        [producer, archives[0]].into_iter().for_each(|it| self.world.start(it));
+        self.world.run_for(60 * SECOND)?;
+        let confirmed = self.sync()?;
+        for write @ &(_, at) in &stranded {
+            // Its keys may be with earlier writes, and then the copy that is sent again will do.
+            let is_in_reach = self.holders_of_any(&[*write]).iter().any(|it| !archives[1..3].contains(it));
+            if confirmed.lack_of(at..at + 1) != (!is_in_reach).then_some(Lack::Unfound) {
+                return Err(Violation::Slander(format!("two dark archives have {at}, and {confirmed:?}")));
+            }
+        }
+        self.world.tally.proved_losses += stranded.len() as u64;
+        self.expect_to_outlast_a_kill(&confirmed)?;
+        self.world.join_all(60 * SECOND)?;
+        self.write()
+    }
+
+    /// With no archive to ask, a start must know all that the last process knew.
+    fn expect_to_outlast_a_kill(&mut self, before: &Confirmed) -> Result<(), Violation> {
+        let producer = self.producer;
+        self.world.run_for(SECOND)?;
+        self.world.keep_links(|a, b| a != producer && b != producer)?;
+        self.world.stop(producer, false)?;
+        self.world.start(producer);
+        let after = self.confirmed();
+        match self.writes.iter().find(|(_, at)| after.lack_of(*at..at + 1) < before.lack_of(*at..at + 1)) {
+            Some((_, at)) => {
+                Err(Violation::Saved(format!("a kill has made {after:?} of {before:?}, at {at}")))
+            }
+            None => Ok(()),
+        }
     }
 
     fn outage(&mut self, restarts_producer: bool) -> Result<(), Violation> {
@@ -107,7 +202,7 @@ impl Story {
             let confirmed = self.sync()?;
             let resent = self.world.tally.resent_bytes;
             if resent > 0
-                || self.writes.iter().any(|&(_, at)| confirmed.lack_of(at..at + 1) == Some(Lack::Lost))
+                || self.writes.iter().any(|&(_, at)| confirmed.lack_of(at..at + 1) >= Some(Lack::Unfound))
             {
                 return Err(Violation::Slander(format!(
                     "an outage cost {resent} bytes, and left {confirmed:?}"
@@ -145,7 +240,8 @@ impl Story {
         dark.truncate(self.world.dice.usize(..=if is_rollback { most_dark } else { 1 }));
         self.world.fault(self.producer, format_args!("== is left without {dark:?}"));
         dark.iter().try_for_each(|&archive| self.world.stop(archive, false))?;
-        let has_copies = !has_restarted || self.world.dice.bool();
+        // With no copy of a fork's lost side, nobody can tell how far back it goes.
+        let has_copies = !has_restarted || self.is_forked || self.world.dice.bool();
         if !has_copies {
             self.drop_copies()?;
         }
@@ -163,22 +259,26 @@ impl Story {
                 (confirmed.lack_of(at..at + 1), gone.contains(write), self.holders_of_any(&[*write]).len());
             let is_listed =
                 self.archives.iter().any(|&archive| self.world.objects_on(archive, false).contains(&write.0));
+            let is_beyond_mending = is_gone && !has_keys && copies == 0 && (is_listed || !has_copies);
+            let is_only_on_the_dark = self.holders_of_any(&[*write]).iter().all(|it| dark.contains(it));
             let is_right = match lack {
-                Some(Lack::Lost) => is_gone && !has_keys && copies == 0 && (is_listed || !has_copies),
-                None => copies > 0,
-                Some(Lack::Missing) => !is_gone || !is_rollback && !dark.is_empty(),
+                Some(Lack::Lost) => is_beyond_mending && dark.is_empty() && confirmed.has_untold_loss(),
+                Some(Lack::Unfound) => {
+                    (is_beyond_mending || !is_gone && is_only_on_the_dark)
+                        && confirmed.unfound_without().is_some_and(|named| named.len() == dark.len())
+                }
+                None => !is_only_on_the_dark,
+                Some(Lack::Missing) => !is_gone && is_only_on_the_dark,
                 Some(_) => false,
             };
-            if !is_right
-                || lack == Some(Lack::Lost) && (is_rollback || has_copies) && !confirmed.has_untold_loss()
-            {
+            if !is_right {
                 return Err(Violation::Saved(format!(
                     "{at} (gone: {is_gone}) has {copies} copies, and {confirmed:?}"
                 )));
             }
-            self.world.tally.proved_losses += u64::from(lack == Some(Lack::Lost));
+            self.world.tally.proved_losses += u64::from(lack >= Some(Lack::Unfound));
         }
-        Ok(())
+        self.expect_to_outlast_a_kill(&confirmed)
     }
 
     /// As its disk budget would.
@@ -207,7 +307,12 @@ impl Story {
                 self.world.run_for(SECOND / 10)?;
             }
         }
-        Ok(self.world.call(process, |engine, _| engine.confirmed()))
+        Ok(self.confirmed())
+    }
+
+    fn confirmed(&mut self) -> Confirmed {
+        let process = self.world.process(self.producer).expect("it runs");
+        self.world.call(process, |engine, _| engine.confirmed())
     }
 
     /// The archives whose disks have the bytes and the keys, whether or not they run.

@@ -69,6 +69,9 @@ struct Args {
     /// Play an outage, and then the loss of confirmed writes by every archive that had them.
     #[arg(long, conflicts_with_all = ["erasure", "theft", "eclipse", "siege", "cards", "mishaps", "tricks", "quorums", "reads", "shares", "priorities", "crowd", "region", "confirming", "lists"])]
     losses: bool,
+    /// With that, put the producer's card back first, or strand a write on dark archives.
+    #[arg(long, requires = "losses")]
+    proofs: bool,
     /// Have one or two archives keep away from a removal, and cut a running publisher off from the others.
     #[arg(long, conflicts_with_all = ["erasure", "theft", "eclipse", "siege", "cards", "mishaps", "tricks", "quorums", "reads", "shares", "priorities", "crowd", "region"])]
     hiding: bool,
@@ -108,6 +111,8 @@ impl Args {
             blindmesh_sim::run_confirming(seed, verbose)
         } else if self.rush {
             blindmesh_sim::run_rush(seed, verbose)
+        } else if self.proofs {
+            blindmesh_sim::run_proofs(seed, verbose)
         } else if self.losses {
             blindmesh_sim::run_losses(seed, verbose)
         } else if self.quorums {

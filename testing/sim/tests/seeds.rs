@@ -231,6 +231,17 @@ fn whatever_is_confirmed_could_be_read_with_any_quorum() {
 }
 
 #[test]
+fn a_loss_is_told_on_a_forked_log_and_what_dark_archives_hold_is_never_called_lost() {
+    let told = (0..30).map(|seed| match blindmesh_sim::run_proofs(seed, false) {
+        Ok(tally) => tally.proved_losses,
+        Err(violation) => {
+            panic!("seed {seed}: {violation}\nreplay it with --losses --proofs --replay {seed}")
+        }
+    });
+    assert!(told.sum::<u64>() > 30);
+}
+
+#[test]
 fn what_every_archive_has_lost_is_sent_again_or_called_lost_and_an_outage_does_neither() {
     let (mut resent_bytes, mut proved) = (0, 0);
     for seed in 0..40 {

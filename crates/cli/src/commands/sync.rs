@@ -88,7 +88,14 @@ pub fn explain_orphans(orphans: u64) -> String {
 /// What to say of writes that the archives have lost, or may have.
 pub fn losses_of(confirmed: &Confirmed) -> impl Iterator<Item = String> + use<> {
     let said = [confirmed.has_untold_loss().then_some(LOST), confirmed.is_in_doubt().then_some(IN_DOUBT)];
-    said.into_iter().flatten().map(str::to_owned)
+    let unfound = confirmed.unfound_without().map(|unheard| {
+        format!(
+            "some earlier data of this machine's is not found among the archives in reach. These may still have it, and have \
+             not answered: {}. Bring them back, or have an admin remove any that is gone for good",
+            if unheard.is_empty() { "none that is still a member".to_owned() } else { printable(&unheard.join(", ")).to_string() }
+        )
+    });
+    said.into_iter().flatten().map(str::to_owned).chain(unfound)
 }
 
 /// Fails with the exit code 3, and says all that is left, if anything is.

@@ -52,6 +52,7 @@ pub use put::Bodies;
 pub use read::LargeRead;
 pub(crate) use scrub::KEY_TABLES;
 pub use scrub::{Scrub, ScrubStep};
+pub use spared::Needs;
 pub use spool::{SPOOL, Spool, SpoolSummary};
 
 /// How a store is kept.

@@ -72,7 +72,10 @@ impl Store {
         if !store.options.keep_reader_seals {
             store.erase_unwanted_seals()?;
         }
-        store.upkeep_error = store.keep_room().err();
+        // Which spare copies are needed is known only once their producer has started.
+        if !store.options.is_spare {
+            store.upkeep_error = store.keep_room().err();
+        }
         store.checkpoint()?;
         store.ledger.unreported.clear();
         Ok(store)

@@ -4,6 +4,7 @@ use blindmesh_seal::{Batch, BatchRef};
 
 use super::Store;
 use super::commit::CommitState;
+use super::spared::Pressure;
 use crate::large::file_bytes;
 use crate::log::LogName;
 use crate::segment::{large_path, remove_unless_bad, uncommitted_path};
@@ -89,10 +90,10 @@ impl Store {
         match oldest.filter(|_| self.options.is_spare && !self.is_indexing()) {
             None => Ok(false),
             Some(_) if matches!(self.progress.state, CommitState::Running) => Err(Error::Cold),
-            Some(oldest) => {
-                let segment = self.oldest_without_bases()?.unwrap_or(oldest);
-                self.drop_segment(segment).map(|()| true)
-            }
+            Some(_) => match self.least_needed(Pressure::Save)? {
+                Some(segment) => self.drop_segment(segment).map(|()| true),
+                None => Ok(false),
+            },
         }
     }
 
@@ -114,20 +115,14 @@ impl Store {
             return Ok(());
         }
         let spares_limit = self.spares_limit();
-        let limit = spares_limit.into_iter().chain(self.options.budget_bytes).min();
-        while limit.is_some_and(|limit| self.stored_bytes() > limit)
-            && let Some(&oldest) = self.segments.extents().keys().next()
-        {
-            let is_far_over =
-                self.options.budget_bytes.is_some_and(|budget| self.stored_bytes() / 2 > budget);
-            let Some(oldest) = (if is_far_over { Some(oldest) } else { self.oldest_without_bases()? }) else {
-                break;
-            };
-            let is_over_budget = self.options.budget_bytes.is_some_and(|budget| self.stored_bytes() > budget)
-                && self.segments.active_name() != Some(oldest);
-            if !is_over_budget && spares_limit.is_none_or(|limit| self.stored_bytes() <= limit) {
-                break;
+        loop {
+            let (stored, budget) = (self.stored_bytes(), self.options.budget_bytes.unwrap_or(u64::MAX));
+            let of_budget = if stored / 2 > budget { Pressure::TwiceTheBudget } else { Pressure::Budget };
+            let mut oldest = if stored > budget { self.least_needed(of_budget)? } else { None };
+            if oldest.is_none() && spares_limit.is_some_and(|limit| stored > limit) {
+                oldest = self.least_needed(Pressure::LowRoom)?;
             }
+            let Some(oldest) = oldest else { break };
             let Some(segment) = (if self.options.keeps_lists { self.next_to_drop()? } else { Some(oldest) })
             else {
                 break;

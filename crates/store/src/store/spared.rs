@@ -1,7 +1,7 @@
 //! A laptop's batches stay listed whatever the budget, since its reads and its pins rest on them. Only their bodies go.
-//! A gateway keeps longest what its unconfirmed deltas rest on, since it may have to send that again.
+//! A gateway keeps longest what it may have to send again.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use blindmesh_seal::Batch;
 use rangemap::RangeSet;
@@ -18,31 +18,108 @@ pub(super) struct Spared {
     bare: BTreeSet<LogName>,
     /// The last write that moved a batch out of a segment.
     moved: Option<WriteNumber>,
-    /// The positions whose batches go last, and the segments that are known to have any.
-    bases: RangeSet<u64>,
-    with_bases: BTreeSet<LogName>,
+    needs: Needs,
+    /// What is known to be needed of each finished segment.
+    needed: BTreeMap<LogName, Need>,
+    /// Whether copies that are not confirmed have been in the way since that was last asked.
+    wants_proof: bool,
+}
+
+/// The positions of the copies that are more than spares.
+#[derive(Default, PartialEq, Eq)]
+pub struct Needs {
+    /// The archives are not known to have these. They go only to leave room for new saves, after all spares.
+    pub unconfirmed: RangeSet<u64>,
+    /// Unsent deltas rest on these. They go only at twice the budget, or for a save that would not fit otherwise.
+    pub bases: RangeSet<u64>,
+    /// The archives have signed that they lack these. They never go.
+    pub last_copies: RangeSet<u64>,
+}
+
+/// Which of those a segment has. The least goes first.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Need {
+    has_last_copy: bool,
+    has_base: bool,
+    has_unconfirmed: bool,
+}
+
+/// Why copies are to go.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Pressure {
+    Budget,
+    TwiceTheBudget,
+    /// The disk has too little room left for new saves, and for whatever else writes to it.
+    LowRoom,
+    /// A save does not fit.
+    Save,
+}
+
+impl Need {
+    /// The one rule for whether a producer's copy may go.
+    fn yields_to(self, pressure: Pressure) -> bool {
+        !self.has_last_copy
+            && match pressure {
+                Pressure::Budget => !self.has_base && !self.has_unconfirmed,
+                Pressure::TwiceTheBudget => !self.has_unconfirmed,
+                Pressure::LowRoom => !self.has_base,
+                Pressure::Save => true,
+            }
+    }
 }
 
 impl Store {
-    /// Has the batches at these positions dropped only at twice the budget, or for a save that would not fit otherwise.
-    pub fn keep_longest(&mut self, positions: RangeSet<u64>) {
-        if positions != self.spared.bases {
-            (self.spared.bases, self.spared.with_bases) = (positions, BTreeSet::new());
+    /// Says which copies are more than spares.
+    pub fn set_needs(&mut self, needs: Needs) {
+        if needs != self.spared.needs {
+            (self.spared.needs, self.spared.needed) = (needs, BTreeMap::new());
         }
     }
 
-    /// The oldest segment that has none of those.
-    pub(super) fn oldest_without_bases(&mut self) -> Result<Option<LogName>> {
+    /// Whether copies have been in the way that could go if they were confirmed. It says so once for each time.
+    pub fn take_wish_for_proof(&mut self) -> bool {
+        std::mem::take(&mut self.spared.wants_proof)
+    }
+
+    /// The oldest of the least needed segments that may go for this reason.
+    pub(super) fn least_needed(&mut self, pressure: Pressure) -> Result<Option<LogName>> {
+        let (mut least, mut has_unconfirmed) = (None::<(Need, LogName)>, false);
         for segment in Vec::from_iter(self.segments.extents().keys().copied()) {
-            if !self.spared.with_bases.contains(&segment) {
-                let rows = if self.spared.bases.is_empty() { Vec::new() } else { self.rows_in(segment)? };
-                if !rows.iter().any(|row| self.spared.bases.overlaps(&row.batch.positions())) {
-                    return Ok(Some(segment));
-                }
-                self.spared.with_bases.insert(segment);
+            let is_active = self.segments.active_name() == Some(segment);
+            if is_active && matches!(pressure, Pressure::Budget | Pressure::TwiceTheBudget) {
+                continue;
+            }
+            let need = self.need_of(segment, is_active)?;
+            if need == Need::default() {
+                return Ok(Some(segment));
+            }
+            has_unconfirmed |= need.has_unconfirmed;
+            if need.yields_to(pressure) && least.is_none_or(|(least, _)| need < least) {
+                least = Some((need, segment));
             }
         }
-        Ok(None)
+        self.spared.wants_proof |= has_unconfirmed;
+        Ok(least.map(|(_, segment)| segment))
+    }
+
+    fn need_of(&mut self, segment: LogName, is_active: bool) -> Result<Need> {
+        if let Some(&need) = self.spared.needed.get(&segment) {
+            return Ok(need);
+        }
+        let rows = if self.spared.needs == Needs::default() { Vec::new() } else { self.rows_in(segment)? };
+        let has_any =
+            |positions: &RangeSet<u64>| rows.iter().any(|row| positions.overlaps(&row.batch.positions()));
+        let Needs { unconfirmed, bases, last_copies } = &self.spared.needs;
+        let need = Need {
+            has_last_copy: has_any(last_copies),
+            has_base: has_any(bases),
+            has_unconfirmed: has_any(unconfirmed),
+        };
+        if !is_active && need != Need::default() {
+            self.spared.needed.retain(|segment, _| self.segments.extents().contains_key(segment));
+            self.spared.needed.insert(segment, need);
+        }
+        Ok(need)
     }
 
     /// The oldest segment that has something to drop, once what is spared of it is durable in the newest.

@@ -110,6 +110,25 @@ fn a_budget_drops_the_oldest_and_keeps_the_newest() {
     log[17..].iter().for_each(|parcel| parcel.assert_readable(&mut store));
 }
 
+#[test]
+fn a_copy_that_is_not_confirmed_goes_only_for_a_save_and_a_last_copy_never_does() {
+    let (producer, disk, dir) = (Producer::new(0), MemDisk::new(), tempfile::tempdir().unwrap());
+    let options = Options { budget_bytes: Some(1000), is_spare: true, ..options_with_index(dir.path()) };
+    let (log, mut store) = (producer.log(&[&[50_000][..]; 4]), open(&disk, &options));
+    let positions = |index: usize| [log[index].reference().positions()].into_iter().collect();
+    store.set_needs(blindmesh_store::Needs {
+        last_copies: positions(0),
+        unconfirmed: positions(1),
+        ..Default::default()
+    });
+    producer.fill(&mut store, &log);
+    store.commit().unwrap();
+    let held = |store: &Store| [0, 1, 2].map(|index| store.contains(Shelf::Held, &log[index].reference()));
+    assert_eq!((held(&store), store.take_wish_for_proof()), ([true, true, false], true));
+    while store.drop_spare_copies().unwrap() {}
+    assert_eq!(held(&store), [true, false, false]);
+}
+
 /// Takes all the arrivals, and says whether a batch was among them.
 fn arrives(store: &Store, cursor: &mut Cursor, parcel: &Parcel) -> bool {
     let batches;

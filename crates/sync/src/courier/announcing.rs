@@ -12,7 +12,7 @@ use minicbor::{Decode, Encode};
 
 use crate::cx::Cx;
 use crate::limits::{ANNOUNCING, AWAITED_RUNS, COPIES};
-use crate::publisher::Owed;
+use crate::publisher::Runs;
 use crate::quorum::Awaited;
 use crate::statement::VerifiedReceipt;
 use crate::wire::Message;
@@ -47,7 +47,7 @@ pub enum Announcement {
 
 #[derive(Default)]
 pub(crate) struct Announcing {
-    delivered: BTreeMap<MachineId, Owed>,
+    delivered: BTreeMap<MachineId, Runs>,
     /// The runs that producers had receipts for already, and have asked about.
     earlier: BTreeMap<MachineId, Vec<Run>>,
     /// Those that have been asked the present question, and have yet to answer.
@@ -69,6 +69,7 @@ impl Announcing {
         if cx.roster.member(batch.producer()).is_some() {
             let owed = self.delivered.entry(batch.producer()).or_default();
             owed.on_landed(batch, receipts.iter().map(VerifiedReceipt::signer));
+            owed.shorten(AWAITED_RUNS, |_| true);
         }
     }
 
@@ -123,17 +124,17 @@ impl Announcing {
             return None;
         }
         match self.delivered.get_mut(&producer) {
-            Some(owed) => owed.on_announced(&announced.runs),
+            Some(owed) => announced.runs.iter().for_each(|run| owed.on_announced(run)),
             None => _ = self.earlier.remove(&producer),
         }
-        self.delivered.retain(|_, owed| owed.has_runs());
+        self.delivered.retain(|_, owed| !owed.is_empty());
         (self.pending, self.asked, self.denials) = Default::default();
         Some(announced)
     }
 
     fn question(&self) -> Option<(MachineId, Vec<Run>)> {
         let delivered =
-            self.delivered.first_key_value().map(|(&producer, owed)| (producer, owed.runs_to_name()));
+            self.delivered.first_key_value().map(|(&producer, owed)| (producer, owed.to_name(|_| true)));
         delivered.or_else(|| self.earlier.first_key_value().map(|(&producer, runs)| (producer, runs.clone())))
     }
 }

@@ -1,7 +1,7 @@
 //! Carrying a gateway's question of what the archives have lost, and their proof back.
 //!
 //! The courier keeps each gateway's last question, and asks it whenever it checks its receipts. The gateway has signed it, and so
-//! need remember nothing. Only a proof goes back, since the courier could make up any other answer.
+//! need remember nothing. Only a proof goes back, of what is lost or has been found, since the courier could make up any other answer.
 
 use std::collections::BTreeMap;
 
@@ -43,7 +43,11 @@ impl CarriedQuestion {
     /// Its loss, if it is a question that this machine has asked.
     pub fn own_loss(&self, cx: &Cx) -> Option<ProvedLoss> {
         let loss = self.loss.as_ref().filter(|_| self.producer == cx.me() && self.is_signed(cx))?;
-        ProvedLoss::verify(cx.roster, self.asked(), loss)
+        self.verify(cx, loss)
+    }
+
+    fn verify(&self, cx: &Cx, loss: &SignedLoss) -> Option<ProvedLoss> {
+        ProvedLoss::verify(cx.roster, (self.producer, &self.question), loss)
     }
 
     fn asked(&self) -> Asked {
@@ -89,7 +93,7 @@ impl CarriedQuestions {
         let Some(producer) = self.open.remove(&(conn, prefix)) else { return };
         let Some(carried) = self.kept(cx).get_mut(&producer) else { return };
         match verdict {
-            Some(Verdict::Lost(loss)) if ProvedLoss::verify(cx.roster, carried.asked(), loss).is_some() => {
+            Some(Verdict::Lost(loss)) if carried.verify(cx, loss).is_some() => {
                 carried.loss = Some(loss.clone())
             }
             None if carried.loss.is_some() => carried.loss = None,

@@ -72,16 +72,19 @@ impl Engine {
     }
 
     pub(super) fn tick_waits(&mut self) {
+        if self.waits.is_empty() && self.side.with_publisher(|it| it.wants_proof(cx!(self))) {
+            self.await_announced(self.now);
+        }
         while let Some((wait, saved_ends)) = self.waits.front_mut() {
             if let Side::Gateway { publisher } | Side::Analyst { publisher, .. } = &mut self.side {
                 *saved_ends = saved_ends.take().or_else(|| publisher.saved_ends(cx!(self)));
                 if saved_ends.as_ref().and_then(|ends| publisher.landed_through(cx!(self), ends)).is_none() {
-                    return publisher.ask_ahead(cx!(self), *wait);
+                    return publisher.ask_ahead(cx!(self), *wait, saved_ends.as_deref().unwrap_or_default());
                 }
                 if publisher.awaits_losses(cx!(self)) {
                     return;
                 }
-                publisher.await_announced(cx!(self), *wait);
+                publisher.await_announced(cx!(self), *wait, saved_ends.as_deref().unwrap_or_default());
             } else {
                 cx!(self).emit(crate::Event::Announced { wait: *wait, is_announced: true });
             }

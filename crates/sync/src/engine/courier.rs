@@ -33,8 +33,8 @@ impl Engine {
         letter.unannounced = Some(unannounced.into_boxed_slice()).filter(|it| !it.is_empty());
         let announced = self.deliveries.gathered.all(cx!(self)).clone();
         letter.announced = Some(announced.into_boxed_slice()).filter(|it| !it.is_empty());
-        if let Side::Gateway { publisher } = &self.side {
-            let question = Some(publisher.question(cx!(self))).filter(|it| !it.0.is_empty());
+        if let Side::Gateway { publisher } = &mut self.side {
+            let question = Some(publisher.question_to_carry(cx!(self))).filter(|it| !it.0.is_empty());
             letter.question = question.map(|it| Box::new(CarriedQuestion::sign(cx!(self), it)));
         }
         let losses = self.deliveries.questions.answered(cx!(self));

@@ -6,10 +6,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use blindmesh_roster::Role;
-use blindmesh_seal::MachineId;
+use blindmesh_seal::{BatchRef, MachineId};
 
-use crate::limits::KEYLESS_ARCHIVES;
+use crate::limits::{KEYLESS_ARCHIVES, QUERY_CAPSULES};
+use crate::losses::{Holding, holding};
 use crate::peers::Peer;
+use crate::statement::short;
 use crate::wire::Message;
 use crate::{Engine, Fault, Now};
 
@@ -20,6 +22,22 @@ const BELIEVED_FOR: Duration = Duration::from_secs(600);
 pub(super) type Keyless = BTreeMap<MachineId, Now>;
 
 impl Engine {
+    /// Whether we have a member's batch that only the phrase opens, and no archive has it to mend that. One that is dark may.
+    pub(super) fn has_lost_keys(&self) -> bool {
+        let claims = self.follower.claims();
+        let is_lost = |batch: &BatchRef| {
+            let claimed = claims.believed_runs(batch.producer).copied().collect();
+            let holding = holding(&self.store, batch.producer, &claimed, (batch.end(), short(batch.id)));
+            self.roster.member(batch.producer).is_some()
+                && matches!(holding, Ok(Holding::Lacks))
+                && matches!(self.store.has_recovery_seals(batch), Ok(true))
+        };
+        self.role == Role::Archive
+            && self.is_caught_up()
+            && claims.iter().all(|(_, it)| it.is_live)
+            && self.store.unkeyed_batches(QUERY_CAPSULES).is_ok_and(|batches| batches.iter().any(is_lost))
+    }
+
     pub(super) fn tell_of_lost_keys(&mut self, caller: Peer) {
         if caller.role != Role::Analyst {
             return;

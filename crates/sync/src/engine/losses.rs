@@ -3,7 +3,6 @@
 use std::ops::Range;
 
 use blindmesh_seal::{Capsule, MachineId};
-use blindmesh_store::{Run, Shelf};
 
 use super::Side;
 use crate::limits::SILENCE;
@@ -47,10 +46,6 @@ impl Engine {
         self.deliveries.questions.is_asking(cx!(self))
     }
 
-    pub(super) fn own_copies(&self) -> &[Run] {
-        self.store.runs(Shelf::Held, self.me())
-    }
-
     pub(super) fn on_what_is_lost(&mut self, asker: Peer, of: (MachineId, Question), copies: Option<Copies>) {
         let copies = copies.map(|Copies(runs)| runs.into_iter().filter(|run| run.start < run.end).collect());
         self.loss_checks.on_question(cx!(self), losses_view!(self), asker, of, copies);
@@ -73,12 +68,14 @@ impl Engine {
 
     pub(super) fn tick_losses(&mut self) {
         self.side.with_publisher(|it| it.tick_asking(cx!(self), |conn| self.transfer.is_sending(conn)));
-        if let Some(producers) = self.loss_checks.advance(cx!(self), losses_view!(self)) {
-            self.follower.ask_all_afresh(cx!(self));
+        if let Some((purpose, producers)) = self.loss_checks.advance(cx!(self), losses_view!(self)) {
+            if purpose == Purpose::Read {
+                self.follower.ask_all_afresh(cx!(self));
+            }
             self.roll_calls.begin(
                 cx!(self),
                 Caller::Losses,
-                Purpose::Read,
+                purpose,
                 Scope::Producers(producers),
                 Some(SILENCE),
             );

@@ -33,7 +33,7 @@ impl Engine {
                     self.side.with_publisher(|it| it.transmit(cx!(self), conn, out));
                     self.credit(conn, &out[start..]);
                     if let Some(&(wait, _)) = self.waits.front().filter(|_| out.len() > start) {
-                        self.side.with_publisher(|it| it.ask_ahead(cx!(self), wait));
+                        self.side.with_publisher(|it| it.ask_ahead(cx!(self), wait, &[]));
                     }
                 }
                 let start_of_copies = out.len();

@@ -14,15 +14,24 @@ use crate::wire::{Loss, Question, SignedLoss, Standing, Stretch};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Asked([u8; 32]);
 
-/// A loss that enough archives have signed for one of them to be honest.
+/// What is lost, unfound or found again, by the word of enough archives for one of them to be honest.
 pub(crate) struct ProvedLoss {
-    announced: RangeSet<u64>,
-    traceless: RangeSet<u64>,
+    loss: Loss,
+    question: Question,
 }
 
 impl Stretch {
     pub(crate) fn positions(&self) -> Range<u64> {
         self.start..self.start.saturating_add(self.count)
+    }
+
+    pub(crate) fn with_tip(&self) -> Option<(Range<u64>, u32)> {
+        Some(self.positions()).filter(|it| !it.is_empty()).zip(self.tip)
+    }
+
+    /// What dates a question. A proof is signed with its question, and so with this.
+    pub(crate) fn of_epoch(epoch: u64) -> Option<Self> {
+        (epoch > 0).then_some(Self { start: epoch, count: 0, standing: Standing::Lost, tip: None })
     }
 }
 
@@ -67,9 +76,10 @@ impl Asked {
 impl ProvedLoss {
     pub fn verify(
         roster: &Roster,
-        asked: Asked,
+        (producer, question): (MachineId, &Question),
         SignedLoss { loss, signatures }: &SignedLoss,
     ) -> Option<Self> {
+        let asked = Asked::of(producer, question);
         let has_signed = |&archive: &MachineId| {
             let mut theirs = signatures.iter().filter(|it| it.signer == key_prefix(archive));
             theirs.any(|it| {
@@ -77,16 +87,38 @@ impl ProvedLoss {
             })
         };
         let signers = roster.archives().map(|archive| archive.id).filter(has_signed).count();
-        (signers >= rosters_needed(roster).max(1)).then(|| Self {
-            announced: set_of(loss.announced.iter().cloned()),
-            traceless: set_of(loss.traceless.iter().cloned()),
-        })
+        (signers >= rosters_needed(roster).max(1))
+            .then(|| Self { loss: loss.clone(), question: question.clone() })
     }
 
-    /// Each stretch, with whether the archives still have its announcement.
+    pub fn epoch(&self) -> u64 {
+        self.question.0.iter().find(|it| it.count == 0).map_or(0, |it| it.start)
+    }
+
+    /// Each stretch that no archive in reach has, with whether the archives still have its announcement.
     pub fn stretches(&self) -> impl Iterator<Item = (Range<u64>, bool)> {
-        let announced = self.announced.iter().map(|it| (it.clone(), true));
-        announced.chain(self.traceless.iter().map(|it| (it.clone(), false)))
+        let announced = set_of(self.loss.announced.clone()).into_iter().map(|it| (it, true));
+        announced.chain(set_of(self.loss.traceless.clone()).into_iter().map(|it| (it, false)))
+    }
+
+    /// The archives that may still have those. `None` if they are lost.
+    pub fn unheard(&self) -> Option<&[u32]> {
+        self.loss.unheard.as_ref().map(|it| &it.0[..])
+    }
+
+    /// The batches that the question named and that are among those, each with the stretch that it ends.
+    pub fn tips(&self) -> impl Iterator<Item = (Range<u64>, u32)> {
+        let lacked = self.loss.positions();
+        let named = self.question.0.iter().filter_map(Stretch::with_tip);
+        named.filter(move |(positions, _)| lacked.contains(&(positions.end - 1)))
+    }
+
+    /// What an archive in reach has, and what of that is announced.
+    pub fn found(&self) -> (RangeSet<u64>, RangeSet<u64>) {
+        let found = self.loss.found.clone().unwrap_or_default();
+        let held = set_of(found.held);
+        let announced = &set_of(found.announced) & &held;
+        (held, announced)
     }
 }
 
@@ -109,11 +141,10 @@ mod tests {
     #[test]
     fn a_loss_is_proved_only_by_three_archives_that_sign_it_for_this_very_question() {
         let roster = Kit::new(GATEWAYS[0]).roster;
-        let asked = |count| {
-            let stretch = Stretch { start: 0, count, standing: Standing::Announced, tip: None };
-            Asked::of(id(GATEWAYS[0]), &Question(vec![stretch]))
-        };
-        let loss = |end| Loss { announced: Vec::new(), traceless: Vec::from_iter(Some(3..end)) };
+        let question =
+            |count| Question(vec![Stretch { start: 0, count, standing: Standing::Announced, tip: None }]);
+        let asked = |count| Asked::of(id(GATEWAYS[0]), &question(count));
+        let loss = |end| Loss { traceless: Vec::from_iter(Some(3..end)), ..Loss::default() };
         let is_proved = |signers: &[_], count, end| {
             let sign = |&it| Receipt {
                 unread: None,
@@ -123,7 +154,7 @@ mod tests {
                 life: None,
             };
             let signed = SignedLoss { loss: loss(5), signatures: signers.iter().map(sign).collect() };
-            ProvedLoss::verify(&roster, asked(9), &signed).is_some()
+            ProvedLoss::verify(&roster, (id(GATEWAYS[0]), &question(9)), &signed).is_some()
         };
         assert!(is_proved(&ARCHIVES[..3], 9, 5));
         assert!(!is_proved(&[ARCHIVES[0], ARCHIVES[1], ARCHIVES[1]], 9, 5));

@@ -1,50 +1,100 @@
-//! What is missing, and what of that is lost.
+//! What is missing, and what follows from that.
 //!
-//! A position is *missing* if no archive is known to have it. It is *lost* if no archive that we have not heard can have it either:
+//! A write is *missing* if no archive in reach has it. After a certain read, and with fresh lists, it is one of these:
 //!
-//! | The position | It is not lost while |
+//! | It is | if |
 //! |---|---|
-//! | is announced | one of the three that pledged it is an unheard member. |
-//! | was announced, and a certain read has no trace of that | (nothing: a quorum has forgotten it). |
-//! | only had receipts | three archives are unheard, since those may be its signers. |
-//!
-//! So an outage alone loses nothing.
+//! | *lost* | every member has said that it lacks it. |
+//! | *out of reach* | darkness alone explains it, and that has not lasted a day. Nothing is done about it. |
+//! | *unfound* | neither holds. It is an alert and is sent again, though an archive that is unheard may have it. |
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use blindmesh_seal::MachineId;
-use blindmesh_store::{Run, Shelf};
+use blindmesh_store::{Result, Run, Shelf, Store};
 use rangemap::RangeSet;
 
 use super::{View, set_of, without};
 use crate::cx::Cx;
-use crate::follower::is_partial;
 use crate::limits::COPIES;
 use crate::statement::short;
-use crate::wire::{Question, Standing};
+use crate::wire::{Question, Standing, Stretch};
 
-pub(super) fn missing(cx: &Cx, view: View, producer: MachineId, question: &Question) -> RangeSet<u64> {
-    let mut missing = question.positions(|_| true);
-    let held =
-        || cx.store.runs(Shelf::Held, producer).iter().chain(view.follower.claims().believed_runs(producer));
-    held().map(Run::positions).filter(|it| !it.is_empty()).for_each(|it| missing.remove(it));
-    // Another card may have saved something else at the same positions. Only an archive that follows the log can tell.
-    if is_partial(cx) && !cx.shares.is_keeper(producer, cx.me()) {
-        return missing;
+/// How long a dark archive is trusted to come back with its copies.
+const DARKNESS_EXCUSED: Duration = Duration::from_secs(24 * 60 * 60);
+
+/// Whether some runs have a batch, which is known by its end and the start of its id. The best answer comes last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Holding {
+    Lacks,
+    /// One goes on beyond it, and this store cannot trace that chain.
+    CannotTell,
+    Has,
+}
+
+/// What the archives in reach have of a question's writes.
+#[derive(Default)]
+pub(super) struct Search {
+    pub missing: RangeSet<u64>,
+    /// Where they have something, which may be what another card saved there.
+    pub untraced: RangeSet<u64>,
+}
+
+pub(crate) fn holding(
+    store: &Store,
+    producer: MachineId,
+    runs: &BTreeSet<Run>,
+    (end, tip): (u64, u32),
+) -> Result<Holding> {
+    if runs.iter().any(|run| (run.end, short(run.tip)) == (end, tip)) {
+        return Ok(Holding::Has);
     }
-    for (last, tip) in question.0.iter().filter_map(|it| Some((it.positions().next_back()?, it.tip?))) {
-        let is_supplanted = || {
-            let listed = cx.store.at(Shelf::Listed, producer, last).unwrap_or_default();
-            !listed.is_empty() && listed.iter().all(|batch| short(batch.id) != tip)
-        };
-        if !held().any(|run| run.end == last + 1 && short(run.tip) == tip)
-            && !view.follower.is_unsettled_at(producer, last)
-            && is_supplanted()
-        {
-            missing.insert(last..last + 1);
+    let mut holding = Holding::Lacks;
+    for run in runs.iter().filter(|run| run.start < end && end < run.end) {
+        match store.chain(Shelf::Listed, producer, run, end.saturating_sub(1)..end, true, 1)?.first() {
+            Some((batch, _)) if (batch.end(), short(batch.id)) == (end, tip) => return Ok(Holding::Has),
+            Some(_) => {}
+            None => holding = Holding::CannotTell,
         }
     }
-    missing
+    Ok(holding)
+}
+
+/// It fails while the index has to be read first.
+pub(super) fn search(cx: &Cx, view: View, producer: MachineId, question: &Question) -> Result<Search> {
+    let claimed = view.follower.claims().live_runs(producer).flat_map(|(_, runs)| runs);
+    let held = BTreeSet::from_iter(cx.store.runs(Shelf::Held, producer).iter().chain(claimed).copied());
+    let missing = without(question.positions(|_| true), &set_of(held.iter().map(Run::positions)));
+    let mut search = Search { missing, ..Search::default() };
+    // Another card may have saved something else at the same positions. The producer traces how far back that goes.
+    for (positions, tip) in question.0.iter().filter_map(Stretch::with_tip) {
+        match holding(&cx.store, producer, &held, (positions.end, tip))? {
+            Holding::Has => {}
+            Holding::CannotTell => search.untraced.insert(positions),
+            Holding::Lacks => search.missing.insert(positions.end - 1..positions.end),
+        }
+    }
+    Ok(search)
+}
+
+/// The positions that the book has, but for each stretch that is to be signed for, and whose tip it is not known to have.
+pub(super) fn announced(
+    cx: &Cx,
+    view: View,
+    producer: MachineId,
+    question: &Question,
+) -> Result<RangeSet<u64>> {
+    let runs = BTreeSet::from_iter(view.book.of(producer).iter().map(|it| it.run()));
+    let mut announced = view.book.positions(producer);
+    for (positions, tip) in
+        question.0.iter().filter(|it| it.standing == Standing::Lost).filter_map(Stretch::with_tip)
+    {
+        if holding(&cx.store, producer, &runs, (positions.end, tip))? != Holding::Has {
+            announced.remove(positions);
+        }
+    }
+    Ok(announced)
 }
 
 /// Where this archive has lost one side of a fork, and no live archive may have it. No other can know of that.
@@ -54,27 +104,53 @@ pub(super) fn lost_sides(cx: &Cx, view: View, producer: MachineId) -> RangeSet<u
     set_of(sides.map(|band| band.positions()))
 }
 
-/// The announced positions that one of these archives has pledged.
-pub(super) fn pledged_by(view: View, producer: MachineId, archives: &BTreeSet<MachineId>) -> RangeSet<u64> {
-    let announced = view.book.of(producer).iter().map(|it| it.announced());
-    set_of(
-        announced.filter(|it| it.holders.iter().any(|it| archives.contains(it))).map(|it| it.run.positions()),
-    )
-}
-
-/// It holds only after a certain read, and with fresh lists from all archives but the `unheard`.
-pub(super) fn lost_among(
-    missing: RangeSet<u64>,
+/// Those of the `missing` that the silence of the `unheard` does not explain. If nobody is unheard, they are lost.
+pub(super) fn unexplained(
+    cx: &Cx,
     view: View,
     (producer, question): (MachineId, &Question),
+    missing: &RangeSet<u64>,
     unheard: &BTreeSet<MachineId>,
 ) -> RangeSet<u64> {
-    let lost = without(missing, &pledged_by(view, producer, unheard));
-    if unheard.len() < COPIES {
-        return lost;
+    let mut left = unclaimed(cx, view, producer, missing, unheard);
+    // Nobody knows who signed for what was never announced. But three did.
+    if excused(cx, view, unheard).count() >= COPIES {
+        let unannounced =
+            without(question.positions(|it| it == Standing::Replicated), &view.book.positions(producer));
+        left = without(left, &unannounced);
     }
-    without(
-        lost,
-        &without(question.positions(|it| it == Standing::Replicated), &view.book.positions(producer)),
-    )
+    left
+}
+
+/// Those of the `missing` that none of the `unheard` has claimed or pledged, or that another has pledged and now lacks.
+pub(super) fn unclaimed(
+    cx: &Cx,
+    view: View,
+    producer: MachineId,
+    missing: &RangeSet<u64>,
+    unheard: &BTreeSet<MachineId>,
+) -> RangeSet<u64> {
+    if missing.is_empty() {
+        return RangeSet::new();
+    }
+    let (claims, excused) = (view.follower.claims(), BTreeSet::from_iter(excused(cx, view, unheard)));
+    let pledged_by = |is_picked: &dyn Fn(&MachineId) -> bool| {
+        let announced = view.book.of(producer).iter().map(|it| it.announced());
+        set_of(announced.filter(|it| it.holders.iter().any(is_picked)).map(|it| it.run.positions()))
+    };
+    let claimed = set_of(excused.iter().flat_map(|&it| claims.runs(it, producer)).map(Run::positions));
+    let theirs = &claimed | &pledged_by(&|it| excused.contains(it));
+    let denied = pledged_by(&|it| claims.counts(*it) && !unheard.contains(it));
+    without(missing.clone(), &without(theirs, &denied))
+}
+
+/// Those whose silence may still explain something. An archive that has failed its audits is not believed, unless it has said why.
+fn excused(cx: &Cx, view: View, unheard: &BTreeSet<MachineId>) -> impl Iterator<Item = MachineId> {
+    let (claims, now) = (view.follower.claims(), cx.now);
+    unheard.iter().copied().filter(move |&archive| {
+        claims.get(archive).is_some_and(|it| {
+            (it.is_live || now < it.unheard_since() + DARKNESS_EXCUSED)
+                && (!it.is_discounted || it.is_unreadable() || !it.is_live)
+        })
+    })
 }

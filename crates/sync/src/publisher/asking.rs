@@ -1,24 +1,23 @@
 //! Asking what the archives have lost: once on each connection, at each sync, and when a sync's interval has passed.
 //!
 //! No write asks, but whoever waits for one also waits for a question that is open, and asks again while something is missing.
-//! The archive takes our copies of what is lost. Whatever it then proves to be lost still is recorded, and watched files are saved again for it.
+//! The archive takes our copies of what is lost. Whatever three then sign to be lost or unfound is recorded, and watched files are
+//! saved again for it. Only three signatures end that.
 
 use std::ops::Range;
 use std::time::Duration;
 
-use blindmesh_roster::Role;
-use blindmesh_seal::Priority;
+use blindmesh_roster::{Role, Roster};
+use blindmesh_seal::MachineId;
 use blindmesh_store::{Run, Shelf};
-use rangemap::{RangeMap, RangeSet};
+use rangemap::RangeSet;
 
 use super::Publisher;
 use super::flight::Flight;
-use super::owed::Fate;
 use crate::cx::Cx;
-use crate::limits::{ASKED_STRETCHES, COPIES, RUNS_PER_PRODUCER};
+use crate::limits::{COPIES, RUNS_PER_PRODUCER};
 use crate::losses::{Asked, ProvedLoss, set_of, without};
-use crate::statement::short;
-use crate::wire::{Copies, Message, Question, Standing, Stretch, Verdict};
+use crate::wire::{Copies, Message, Question, Verdict};
 use crate::{ConnId, Now};
 
 /// An archive answers within this, unless it lies. It is doubled once copies are offered, since those may wait in the socket.
@@ -36,9 +35,9 @@ pub(super) struct Asking {
     /// Whether the last link failed before its welcome. An archive of the first release hangs up at the question, before
     /// it has said its version. So the next is asked only once it has.
     awaits_hello: bool,
-    /// What the last archive that answered could not find. That proves nothing, but is reason enough to keep any other copy.
-    missing: RangeSet<u64>,
-    /// Whether it could not tell if that is lost.
+    /// Which of a long record's older stretches are named.
+    page: usize,
+    /// Whether the last archive that answered could not tell what is lost.
     is_in_doubt: bool,
 }
 
@@ -55,10 +54,6 @@ struct Open {
 }
 
 impl Asking {
-    pub fn missing(&self) -> &RangeSet<u64> {
-        &self.missing
-    }
-
     pub fn is_in_doubt(&self) -> bool {
         self.is_in_doubt
     }
@@ -83,8 +78,9 @@ impl Publisher {
 
     /// The same, if the last answer left something open. It may date from a split that has healed.
     pub fn ask_again_if_unsettled(&mut self) {
-        let is_missing = !without(self.asking.missing.clone(), &self.flights.owed.fates().lost()).is_empty();
-        self.asking.is_due |= self.asking.open.is_none() && (self.asking.is_in_doubt || is_missing);
+        let is_unsettled =
+            self.asking.is_in_doubt || self.flights.owed.needs_a_question(self.flights.all_logs());
+        self.asking.is_due |= self.asking.open.is_none() && is_unsettled;
     }
 
     /// Whether the answer has yet to come. If so, sees that it does.
@@ -122,12 +118,15 @@ impl Publisher {
             return;
         }
         (self.asking.asked_at, self.asking.awaits_hello) = (cx.now, false);
-        let copies = copies_among(cx, &self.flights.owed.fates().lost());
+        self.flights.owed.trace_sides(cx);
+        self.flights.keep_owed(cx);
+        self.asking.page = self.next_page(cx);
+        let copies = copies_among(cx, &self.flights.owed.lacked());
         self.put_question(cx, conn, Some(copies).filter(|it| !it.is_empty()));
     }
 
     fn put_question(&mut self, cx: &mut Cx, conn: ConnId, copies: Option<Vec<Run>>) {
-        let question = self.question(cx);
+        let question = self.question(cx, self.asking.page);
         if !question.0.is_empty() {
             let (has_copies, copies) =
                 (copies.is_some(), copies.map(|_| Copies(copies_among(cx, &question.positions(|_| true)))));
@@ -138,42 +137,20 @@ impl Publisher {
         }
     }
 
-    /// It names all that has had its receipts, and whatever else of ours the store has.
-    pub fn question(&self, cx: &Cx) -> Question {
-        let (owed, landed) = (&self.flights.owed, self.landed());
-        let announced =
-            without(&owed.fates().positions(|it| it == Fate::Announced) & &landed, &owed.unannounced());
-        let mut standings = RangeMap::new();
-        for (positions, standing) in [
-            (&landed | &held(cx), Standing::Replicated),
-            (announced, Standing::Announced),
-            (owed.fates().lost(), Standing::Lost),
-        ] {
-            standings.extend(positions.into_iter().map(|it| (it, standing)));
-        }
-        let fronts = Vec::from_iter(self.flights.logs().map(|log| self.flights.ranges().front(log)));
-        let stretches = Vec::from_iter(standings.into_iter().map(|(Range { start, end }, standing)| {
-            let tip = fronts.iter().find(|it| it.position == end).and_then(|it| it.prev).map(short);
-            Stretch { start, count: end - start, standing, tip }
-        }));
-        let logs = stretches.chunk_by(|one, next| Priority::at(one.start) == Priority::at(next.start));
-        let latest =
-            logs.flat_map(|log| &log[log.len().saturating_sub(ASKED_STRETCHES / Priority::ALL.len())..]);
-        Question(latest.take(ASKED_STRETCHES).copied().collect())
+    pub fn question_to_carry(&mut self, cx: &mut Cx) -> Question {
+        self.flights.owed.trace_sides(cx);
+        self.flights.keep_owed(cx);
+        let page = self.next_page(cx);
+        self.question(cx, page)
     }
 
-    /// What has had its receipts, as far as that is remembered. A run that a start has worked out may span a hole.
-    fn landed(&self) -> RangeSet<u64> {
-        let (owed, mut ours) = (&self.flights.owed, RangeSet::new());
-        let mut landed = &owed.unannounced() | &owed.fates().positions(|_| true);
-        for shifted in self.flights.logs().map(|log| self.flights.outbox(log)) {
-            let outbox = shifted.unshifted();
-            ours.extend(Some(shifted.in_log(outbox.start()..outbox.end())).filter(|it| !it.is_empty()));
-            let holes =
-                outbox.rotted_positions().into_iter().chain(outbox.spans_set_aside()).chain(outbox.unused());
-            landed = without(landed, &set_of(holes.map(|it| shifted.in_log(it))));
-        }
-        &landed & &ours
+    fn question(&self, cx: &Cx, page: usize) -> Question {
+        self.flights.owed.question(self.flights.all_logs(), &held(cx), page)
+    }
+
+    /// At random, since a machine that runs only to sync asks once.
+    fn next_page(&self, cx: &mut Cx) -> usize {
+        if self.question(cx, 0) == self.question(cx, 1) { 0 } else { cx.random_u32() as usize }
     }
 
     pub fn awaits_losses_on(&self, conn: ConnId) -> bool {
@@ -193,22 +170,28 @@ impl Publisher {
         let Some(Open { question, has_copies, .. }) = self.asking.open.take_if(is_answered) else { return };
         cx.wake_by(cx.now);
         let (named, missing) = (question.positions(|_| true), set_of(missing.iter().cloned()));
-        let missed_before = std::mem::replace(&mut self.asking.missing, &missing & &named);
-        let proof = match verdict {
+        let (missed_before, unproved) =
+            (self.flights.owed.missing(), self.flights.owed.unproved(self.flights.all_logs()));
+        let proof = match &verdict {
+            Some(Verdict::Lost(signed)) => {
+                match ProvedLoss::verify(cx.roster, (cx.me(), &question), signed) {
+                    None => return self.ask_elsewhere(cx, conn),
+                    proof => proof,
+                }
+            }
+            _ => None,
+        };
+        self.flights.owed.on_missing(&named, &missing, verdict.is_none() || proof.is_some());
+        self.flights.keep_owed(cx);
+        match verdict {
             Some(Verdict::WantsCopies) if !has_copies => {
                 return self.put_question(cx, conn, Some(Vec::new()));
             }
             Some(Verdict::CannotTell) => return (self.asking.is_in_doubt, self.asking.failures) = (true, 0),
             Some(Verdict::WantsCopies) => return self.ask_elsewhere(cx, conn),
-            Some(Verdict::Lost(signed)) => {
-                match ProvedLoss::verify(cx.roster, Asked::of(cx.me(), &question), &signed) {
-                    None => return self.ask_elsewhere(cx, conn),
-                    proof => proof,
-                }
-            }
-            None => None,
-        };
-        let is_untaken = has_copies && !(&self.asking.missing & &held(cx)).is_empty();
+            Some(Verdict::Lost(_)) | None => {}
+        }
+        let is_untaken = has_copies && !(&(&missing & &named) & &held(cx)).is_empty();
         if is_untaken
             && self.session.as_ref().is_some_and(|it| it.is_full())
             && self.asking.failures + 1 < COPIES
@@ -216,16 +199,23 @@ impl Publisher {
             return self.ask_elsewhere(cx, conn);
         }
         (self.asking.is_in_doubt, self.asking.failures) = (false, 0);
-        let lost_before = question.positions(|it| it == Standing::Lost);
-        let back = without(if has_copies { &lost_before | &missed_before } else { lost_before }, &missing);
-        self.flights.owed.on_found(&back, &copies_among(cx, &back));
-        proof.iter().for_each(|proof| self.flights.owed.on_lost(proof));
+        if let Some(proof) = &proof {
+            self.flights.owed.on_proof(proof, cx.store.runs(Shelf::Held, cx.me()));
+            self.asking.is_due |= self.flights.owed.trace_sides(cx);
+        }
+        let sent_again =
+            if has_copies { without(&missed_before & &named, &missing) } else { RangeSet::new() };
+        self.flights.owed.confirm_afresh(&sent_again, cx.store.runs(Shelf::Held, cx.me()));
         self.flights.keep_owed(cx);
+        // A loss in the midst of a run leaves its start with no tip to name.
+        self.asking.is_due |=
+            !without(self.flights.owed.unproved(self.flights.all_logs()), &unproved).is_empty();
     }
 
     /// Takes a proof that a courier has brought.
     pub fn take_loss(&mut self, cx: &mut Cx, proof: &ProvedLoss) {
-        self.flights.owed.on_lost(proof);
+        self.flights.owed.on_proof(proof, cx.store.runs(Shelf::Held, cx.me()));
+        self.flights.owed.trace_sides(cx);
         self.flights.keep_owed(cx);
         cx.commit_soon();
     }
@@ -273,26 +263,26 @@ impl Publisher {
         cx.wake_by(cx.now);
     }
 
-    /// What is lost, and the operator has yet to hear of from anyone else: only this machine knows of it, or has a copy.
-    pub(super) fn untold_losses(&self, held: &[Run]) -> RangeSet<u64> {
-        let (fates, held) = (self.flights.owed.fates(), set_of(held.iter().map(Run::positions)));
-        &fates.positions(|it| it == Fate::Traceless) | &(&fates.positions(|it| it == Fate::Lost) & &held)
-    }
-
-    /// Gives those up, and says how many objects they are.
+    /// Gives up what is lost or unfound, and says how many objects that is.
     pub fn write_off_losses(&mut self, cx: &mut Cx) -> u64 {
-        let untold = self.untold_losses(cx.store.runs(Shelf::Held, cx.me()));
-        self.flights.owed.write_off(&untold);
+        let [lost, unfound] = self.flights.owed.untold(cx.roster, cx.me());
+        self.flights.owed.write_off(&(&lost | &unfound));
         self.flights.keep_owed(cx);
-        untold.iter().map(|it| it.end - it.start).sum()
+        count(&lost) + count(&unfound)
     }
 
-    pub fn loss_alert(&self, held: &[Run]) -> Option<String> {
-        let objects: u64 = self.untold_losses(held).iter().map(|it| it.end - it.start).sum();
-        (objects > 0).then(|| {
-            format!("the archives once signed for {objects} objects of this machine's, and none can give them to a reader now")
-        })
+    pub fn loss_alert(&self, roster: &Roster, me: MachineId) -> Option<String> {
+        let (objects, state) = match self.flights.owed.untold(roster, me).each_ref().map(count) {
+            [0, 0] => return None,
+            [0, unfound] => (unfound, "they are not found among those in reach"),
+            [lost, unfound] => (lost + unfound, "none can give them to a reader now"),
+        };
+        Some(format!("the archives once signed for {objects} objects of this machine's, and {state}"))
     }
+}
+
+fn count(positions: &RangeSet<u64>) -> u64 {
+    positions.iter().map(|it| it.end - it.start).sum()
 }
 
 fn held(cx: &Cx) -> RangeSet<u64> {

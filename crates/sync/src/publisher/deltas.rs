@@ -12,12 +12,12 @@ use blindmesh_store::{Outboxes, Run, Shelf};
 use minicbor::{Decode, Encode};
 use rangemap::RangeSet;
 
+use super::Publisher;
 use super::flight::Flight;
 use super::outbox::ShiftedOutbox;
-use super::{Publisher, WRITES};
 use crate::cx::Cx;
 use crate::statement::{Unread, VerifiedReceipt};
-use crate::{Event, Keep, Lack};
+use crate::{Event, Lack};
 
 /// A commit replaces files in the order of their names, so this is durable before the ranges that say that its deltas have landed.
 const FILE: &str = "deltas";
@@ -209,10 +209,8 @@ impl Publisher {
             outbox.unshifted().set_copies(copies.collect());
             needed.extend(outbox.unshifted().needed_bases());
         }
-        if cx.config.keep == Keep::Own {
-            let in_log = |position: u64| position.saturating_add_signed(self.shift(Priority::at(position)));
-            let needed = needed.into_iter().map(|it| in_log(it.start)..in_log(it.end - 1) + 1);
-            cx.store.writable(WRITES).keep_longest(needed.collect());
-        }
+        let in_log = |position: u64| position.saturating_add_signed(self.shift(Priority::at(position)));
+        let needed = needed.into_iter().map(|it| in_log(it.start)..in_log(it.end - 1) + 1).collect();
+        self.flights.keep_bases(cx, needed);
     }
 }

@@ -1,31 +1,43 @@
-//! The record of all that the archives have signed for: the runs that they have yet to confirm, and the `fates` of the rest.
-//! A kill forgets none of it.
+//! The record of all that the archives have signed for: the `runs` that they have yet to confirm, and the `fates` of the rest.
 //!
-//! The file is not written for each batch. It says where the logs had yet to land, and a start takes all that has landed
-//! there since to be owed too. It is written whenever a start could not work that out, and before the outbox lets go.
+//! A write is confirmed only by a fate that says so. One that has landed, and of which the record knows nothing, is *unproved*:
+//! the archives are asked to sign for it afresh. So whatever a kill or a bad sector takes from here is not confirmed by that.
+//!
+//! The file is not written for each batch. It says where the logs had yet to land, and a start works out the `chains` that have
+//! landed there since. It is written whenever a start could not do that, and before the outbox lets go.
 
+mod chains;
 mod fates;
+mod judging;
+mod runs;
+mod sides;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
-use blindmesh_seal::{Batch, BatchId, LOSS_LOG, MachineId, Priority};
-use blindmesh_store::{Run, Shelf};
+use blindmesh_seal::{Batch, BatchId, MachineId, Priority};
+use blindmesh_store::{Run, Shelf, files};
 use minicbor::{Decode, Encode};
 use rangemap::RangeSet;
 
-pub(super) use self::fates::Fate;
-use self::fates::Fates;
-use super::lineage::Lineage;
-use super::ranges::SendRanges;
+use self::chains::{Chains, split_by_store};
+use self::fates::{Fate, Fates, Findings};
+pub(super) use self::judging::Logs;
+pub(crate) use self::runs::Runs;
+use self::runs::run_of;
+use super::ranges::SendRange;
+use crate::Now;
 use crate::cx::Cx;
 use crate::limits::AWAITED_RUNS;
 use crate::losses::{ProvedLoss, set_of, without};
-use crate::statement::key_prefix;
-use crate::{Confirmed, Lack};
 
 const FILE: &str = "unannounced";
-const RESERVED_BYTES: usize = 8 << 10;
+const RESERVED_BYTES: usize = 16 << 10;
+/// After this long, a batch is taken to have reached archives other than those that signed for it.
+const SPREADING: Duration = Duration::from_secs(300);
+/// Beyond so many runs, the oldest are joined however young they are.
+const MOST_RUNS: usize = 16 * AWAITED_RUNS;
 
 #[derive(Default)]
 pub(crate) struct Owed {
@@ -33,13 +45,20 @@ pub(crate) struct Owed {
     saved: Ledger,
     /// Whether the file may no longer do.
     has_changed: bool,
+    /// When the last batch of each young run landed.
+    landed_at: BTreeMap<BatchId, Now>,
+    /// The positions of the runs that this start has taken for chains with no batches to show it.
+    doubted: RangeSet<u64>,
+    /// The ends and ids of the batches that come before those which the archives lack, and how many are named for each of those.
+    earlier_tips: (Vec<(u64, u32)>, usize),
+    /// What unsent deltas rest on.
+    pub(super) bases: RangeSet<u64>,
 }
 
 #[derive(Clone, Default, Encode, Decode)]
 #[rustfmt::skip]
 struct Ledger {
-    /// The runs that are not known to be announced, each with a number that stands for the three archives that hold it.
-    #[n(0)] runs: Vec<(Run, u32)>,
+    #[n(0)] runs: Runs,
     /// The last account of each log of losses that had landed. Earlier releases gave the last batch of each other log.
     #[cbor(n(2), default)] landed: Vec<BatchId>,
     /// Where each range had landed when this was saved, and where it ended, as positions of its outbox.
@@ -48,333 +67,264 @@ struct Ledger {
     #[cbor(n(8), default)] earlier_announced: Vec<Range<u64>>,
     #[cbor(n(10), default)] earlier_written_off: Vec<Range<u64>>,
     #[cbor(n(12), default)] fates: Fates,
+    #[cbor(n(13), default)] findings: Findings,
+    /// False in the file of a release that left out what it took to be confirmed.
+    #[cbor(n(14), default)] is_whole: bool,
 }
 
-/// What is known of the chains in a producer's logs.
-struct Chains {
-    /// The batch that ends at each of some positions.
-    tips: BTreeMap<u64, BatchId>,
-    /// Where batches begin that name none before them.
-    starts: Vec<u64>,
-}
-
+/// Keeping the file.
 impl Owed {
     /// `accounts` are the last of each log of losses, if those are replicated.
-    pub(super) fn load(cx: &mut Cx, ranges: &SendRanges, lineage: &Lineage, accounts: &[&Batch]) -> Self {
+    pub(super) fn load(cx: &mut Cx, logs: Logs, accounts: &[&Batch]) -> Self {
         // Without this room, a full disk would refuse the file, and a kill then forget some of what is owed.
         if cx.role == blindmesh_roster::Role::Gateway {
-            blindmesh_store::files::reserve(&**cx.store.disk(), FILE, RESERVED_BYTES).ok();
+            files::reserve(&**cx.store.disk(), FILE, RESERVED_BYTES).ok();
         }
+        let set_aside = files::load_earlier(&**cx.store.disk(), FILE);
         let saved: Ledger = cx.load_state(FILE);
-        let (mut now, mut chains) = (saved.clone(), Chains::of(ranges, &saved));
+        let (mut now, mut chains) = (saved.clone(), saved.chains(logs));
         let stored = cx.store.runs(Shelf::Listed, cx.me()).to_vec();
         stored.iter().for_each(|run| chains.learn(run));
-        let mut unsaved = saved.landed_since(ranges, lineage);
-        unsaved.extend(saved.landed_in_unknown_logs(ranges, lineage, &stored));
-        for positions in unsaved {
-            let last = cx.store.at(Shelf::Listed, cx.me(), positions.end - 1).unwrap_or_default();
-            last.iter().for_each(|batch| _ = chains.tips.entry(batch.end()).or_insert(batch.id));
-            chains.runs_at(positions).into_iter().for_each(|run| now.add(run, 0));
+        let mut unsaved = saved.landed_since(logs);
+        let unknown = Vec::from_iter(logs.all().filter(|&log| !saved.knows(log, logs)));
+        for &log in &unknown {
+            // All is owed that the store has, and the last object. The rest is unproved.
+            let front = logs.ranges.front(log).position;
+            let known = stored.iter().map(Run::positions).chain(Some(front.saturating_sub(1)..front));
+            unsaved.extend(&set_of(known) & &logs.landed(log));
         }
-        accounts.iter().filter(|it| !saved.landed.contains(&it.id())).for_each(|it| now.add(run_of(it), 0));
+        for positions in unsaved.iter().cloned() {
+            // If the index cannot say, the positions are unproved.
+            let last = cx.store.at(Shelf::Listed, cx.me(), positions.end - 1);
+            last.iter().flatten().for_each(|batch| chains.learn_tip(batch.end(), batch.id));
+            chains.runs_at(positions).into_iter().for_each(|run| now.runs.add(run, 0));
+        }
+        accounts
+            .iter()
+            .filter(|it| !saved.landed.contains(&it.id()))
+            .for_each(|it| now.runs.add(run_of(it), 0));
+        let mut doubted = RangeSet::new();
+        now.runs.split(|run| {
+            let (pieces, is_proved) = split_by_store(&cx.store, cx.me(), run);
+            doubted.extend((!is_proved && !run.is_of_losses()).then(|| run.positions()));
+            pieces
+        });
         now.earlier_announced.drain(..).for_each(|positions| now.fates.on_announced(positions));
-        now.earlier_written_off.drain(..).for_each(|positions| now.fates.write_off(positions));
-        now.tell_outboxes(cx, ranges, lineage);
-        Self { now, saved, has_changed: true }
+        now.fates.write_off(&set_of(now.earlier_written_off.drain(..)));
+        if !std::mem::replace(&mut now.is_whole, true) {
+            let accounted = &(&now.fates.all() | &now.runs.positions()) | &unsaved;
+            for log in logs.all().filter(|log| !unknown.contains(log)) {
+                now.findings.skipped.extend(without(logs.landed(log), &accounted));
+            }
+        }
+        let mut owed = Self { now, saved, has_changed: true, doubted, ..Self::default() };
+        // The archives can prove all else again.
+        for earlier in set_aside.iter().filter_map(|bytes| minicbor::decode::<Ledger>(bytes).ok()) {
+            let written_off = earlier.fates.positions(|fate| fate == Fate::WrittenOff);
+            owed.write_off(&without(written_off, &owed.now.fates.announced()));
+        }
+        owed.tell_outboxes(cx, logs);
+        owed
     }
 
     /// Writes the file, unless a start would come to what is owed now with the one that there is, and with no copy in the store.
-    pub(super) fn keep(&mut self, cx: &mut Cx, ranges: &SendRanges, lineage: &Lineage, accounts: &[&Batch]) {
+    pub(super) fn keep(&mut self, cx: &mut Cx, logs: Logs, accounts: &[&Batch]) {
         if !std::mem::take(&mut self.has_changed) {
             return;
         }
-        self.now.tell_outboxes(cx, ranges, lineage);
-        let (mut recovered, chains) = (self.saved.clone(), Chains::of(ranges, &self.saved));
-        let unsaved = self.saved.landed_since(ranges, lineage).into_iter();
+        let (Self { now, landed_at, .. }, time) = (&mut *self, cx.now);
+        landed_at.retain(|&tip, at| time < *at + SPREADING && now.runs.iter().any(|run| run.tip == tip));
+        now.runs.shorten(AWAITED_RUNS, |run| !landed_at.contains_key(&run.tip));
+        now.runs.shorten(MOST_RUNS, |_| true);
+        self.tell_outboxes(cx, logs);
+        self.tell_store(cx, logs);
+        let (mut recovered, chains) = (self.saved.runs.clone(), self.saved.chains(logs));
+        let unsaved = self.saved.landed_since(logs).into_iter();
         unsaved.flat_map(|positions| chains.runs_at(positions)).for_each(|run| recovered.add(run, 0));
-        if !recovered.owes_the_same_as(&self.now) {
-            self.save(cx, ranges, lineage, accounts);
+        let (now, saved) = (&self.now, &self.saved);
+        if recovered.chains() != now.runs.chains()
+            || saved.fates != now.fates
+            || saved.findings != now.findings
+        {
+            self.save(cx, logs, accounts);
         }
     }
 
-    pub(super) fn save(&mut self, cx: &mut Cx, ranges: &SendRanges, lineage: &Lineage, accounts: &[&Batch]) {
-        let in_outbox = |range: &super::ranges::SendRange| {
-            let outbox = lineage.outbox(range.priority());
+    pub(super) fn save(&mut self, cx: &mut Cx, logs: Logs, accounts: &[&Batch]) {
+        let in_outbox = |range: &SendRange| {
+            let outbox = logs.lineage.outbox(range.priority());
             outbox.to_outbox(range.landed.position)..outbox.to_outbox(range.end())
         };
-        self.now.unlanded = ranges.all().iter().map(in_outbox).collect();
+        self.now.unlanded = logs.ranges.all().iter().map(in_outbox).collect();
         self.now.landed = accounts.iter().map(|account| account.id()).collect();
-        cx.save_state_if_changed(FILE, &self.now);
         self.saved = self.now.clone();
+        self.saved.runs.shorten(AWAITED_RUNS, |_| true);
+        cx.save_state_if_changed(FILE, &self.saved);
+    }
+}
+
+/// What changes it.
+impl Owed {
+    pub fn runs(&self) -> &Runs {
+        &self.now.runs
     }
 
-    pub fn on_landed(&mut self, batch: &Batch, holders: impl Iterator<Item = MachineId>) {
-        self.now.add(run_of(batch), holders.fold(0, |mixed, holder| mixed ^ key_prefix(holder)));
+    pub fn on_landed(&mut self, now: Now, batch: &Batch, holders: impl Iterator<Item = MachineId>) {
+        self.now.runs.on_landed(batch, holders);
+        self.landed_at.insert(batch.id(), now);
+        // It may have been set aside when its range passed it.
+        self.now.findings.skipped.remove(batch.first()..batch.end());
         self.has_changed = true;
     }
 
-    /// A range has moved with no batch.
-    pub fn on_hole(&mut self) {
-        self.has_changed = true;
+    /// A range has passed these positions with no batch.
+    pub fn on_hole(&mut self, positions: Range<u64>) {
+        if !positions.is_empty() {
+            self.now.findings.skipped.insert(positions);
+            self.has_changed = true;
+        }
     }
 
-    pub fn has_runs(&self) -> bool {
-        !self.now.runs.is_empty()
-    }
-
-    /// As many as one question takes. A run's base is worth its bytes only if it is the tip of another. It links the two for
-    /// archives that hold neither.
-    pub fn runs_to_name(&self) -> Vec<Run> {
-        let runs = || self.now.runs.iter().map(|&(run, _)| run).take(AWAITED_RUNS);
-        let is_a_tip = |base: &BatchId| runs().any(|run| run.tip == *base);
-        runs().map(|run| Run { base: run.base.filter(is_a_tip), ..run }).collect()
-    }
-
-    /// Whether there are more runs than that.
-    pub fn has_unnamed_runs(&self) -> bool {
-        self.now.runs.len() > AWAITED_RUNS
-    }
-
-    /// Of a run that has grown since it was named, the rest is still owed.
+    /// Three archives have signed that these are announced.
     pub fn on_announced(&mut self, announced: &[Run]) {
         for done in announced {
             self.now.fates.on_announced(done.positions());
-            self.now.runs.retain_mut(|(run, _)| {
-                let is_done = (run.start, run.tip) == (done.start, done.tip);
-                if run.start == done.start && done.end < run.end {
-                    *run = Run { start: done.end, base: Some(done.tip), ..*run };
-                }
-                !is_done
-            });
+            self.now.runs.on_announced(done);
         }
         self.has_changed = true;
     }
 
-    /// The same, of a run that another machine has named. It counts if its last batch is ours, as one that `is_stored` is.
+    /// The same, of a run that a courier has named. It counts if its last batch is ours, as one that `is_stored` is. The word
+    /// may be weeks old, so the archives are asked once more before our copies go.
     pub fn on_carried_word(&mut self, done: Run, is_stored: bool) {
-        if !is_stored && self.now.runs.iter().all(|(run, _)| run.tip != done.tip) {
+        if !is_stored && self.now.runs.iter().all(|run| run.tip != done.tip) {
             return;
         }
-        let begun =
-            self.now.runs.iter().map(|&(run, _)| run).filter(|run| done.positions().contains(&run.start));
+        let begun = self.now.runs.iter().filter(|run| done.positions().contains(&run.start));
         let part_of = |run: Run| if run.end <= done.end { run } else { Run { start: run.start, ..done } };
-        self.on_announced(&Vec::from_iter(begun.map(part_of)));
+        let parts = Vec::from_iter(begun.map(part_of));
+        self.now.findings.to_check.extend(parts.iter().filter(|it| !it.is_of_losses()).map(Run::positions));
+        self.on_announced(&parts);
     }
 
-    /// The positions of the objects that are not known to be announced.
-    pub fn unannounced(&self) -> RangeSet<u64> {
-        set_of(self.now.runs.iter().filter(|(run, _)| !run.is_of_losses()).map(|(run, _)| run.positions()))
+    /// The archives cannot announce some runs. One that is no chain never could be, so they are to look for its positions too.
+    pub fn on_denied(&mut self) {
+        let doubted = &std::mem::take(&mut self.doubted) & &self.now.runs.positions();
+        self.has_changed |= !doubted.is_empty();
+        self.now.findings.to_check.extend(doubted);
     }
 
-    pub(super) fn fates(&self) -> &Fates {
-        &self.now.fates
+    /// One archive has said which of the `named` positions it cannot find. One that could not tell finds nothing.
+    pub(super) fn on_missing(&mut self, named: &RangeSet<u64>, missing: &RangeSet<u64>, can_tell: bool) {
+        let Findings { missing: known, .. } = &mut self.now.findings;
+        let kept = if can_tell { without(known.clone(), named) } else { known.clone() };
+        let now = &kept | &(missing & named);
+        self.has_changed |= now != *known;
+        *known = now;
     }
 
-    /// What has left no trace can never be announced, and must not keep what follows it from being confirmed.
-    pub(super) fn on_lost(&mut self, proof: &ProvedLoss) {
-        let Ledger { runs, fates, .. } = &mut self.now;
-        fates.on_lost(proof);
-        for (lost, _) in proof.stretches().filter(|&(_, is_announced)| !is_announced) {
-            runs.retain_mut(|(run, _)| {
-                if run.start < lost.end && lost.start < run.end {
-                    fates.on_announced(run.start..lost.start);
-                    (run.start, run.base) = (lost.end, None);
-                }
-                run.start < run.end
-            });
+    /// Takes three archives' word on what is lost, unfound or back. `copies` are the runs of ours that the store has.
+    pub(super) fn on_proof(&mut self, proof: &ProvedLoss, copies: &[Run]) {
+        if proof.epoch() != self.now.findings.epoch {
+            return;
         }
+        let Ledger { runs, fates, findings, .. } = &mut self.now;
+        for (positions, is_announced) in proof.stretches() {
+            match proof.unheard() {
+                None => fates.on_lost(positions.clone(), is_announced),
+                Some(unheard) => {
+                    findings.unfound.on_lost(positions.clone(), is_announced);
+                    findings.unheard = unheard.to_vec();
+                }
+            }
+            // What has left no trace cannot be announced, and must not keep what follows it from being confirmed.
+            if !is_announced {
+                runs.cut(&positions);
+            }
+        }
+        for (Range { end, .. }, tip) in proof.tips() {
+            findings.tips.insert(end, tip);
+            if self.earlier_tips.0.contains(&(end, tip)) {
+                findings.supplanted.insert(end - 1..end);
+            }
+            // Only this batch is named once its side has been traced.
+            let unfound = findings.unfound.all().get(&(end - 1)).map(|it| it.start..end);
+            for positions in
+                (&set_of(unfound) & &findings.supplanted).into_iter().filter(|_| proof.unheard().is_none())
+            {
+                fates.on_lost(positions, true);
+            }
+        }
+        findings.unfound.forget(&fates.lost());
+        let (mut held, announced) = proof.found();
+        let lacked = &fates.lost() | &findings.unfound.all();
+        let still_lacked = set_of(lacked.iter().filter(|it| !held.contains(&(it.end - 1))).cloned());
+        held = without(held, &(&still_lacked & &findings.supplanted));
+        let (back, announced) = (&held & &lacked, &announced & &held);
+        findings.supplanted = without(std::mem::take(&mut findings.supplanted), &back);
+        fates.forget(&back);
+        findings.unfound.forget(&back);
+        findings.epoch += u64::from(!back.is_empty());
+        findings.tips.retain(|&end, _| !back.contains(&(end - 1)));
+        findings.missing = without(std::mem::take(&mut findings.missing), &held);
+        for run in Vec::from_iter(runs.iter()) {
+            if [&announced, &findings.to_check].iter().all(|it| it.gaps(&run.positions()).next().is_none()) {
+                runs.on_announced(&run);
+            }
+        }
+        let settled = &without(held, &runs.positions()) | &(&fates.lost() | &findings.unfound.all());
+        findings.to_check = without(std::mem::take(&mut findings.to_check), &settled);
+        self.confirm_afresh(&back, copies);
+        let proved = without(announced, &self.now.runs.positions());
+        proved.into_iter().for_each(|positions| self.now.fates.on_announced(positions));
         self.has_changed = true;
     }
 
-    /// An archive has these positions again. Those that are in our `copies` are confirmed afresh, like any other write.
-    pub(super) fn on_found(&mut self, positions: &RangeSet<u64>, copies: &[Run]) {
-        positions.iter().for_each(|it| self.now.fates.on_found(it.clone()));
-        let lost = self.now.fates.lost();
+    /// These positions have been sent again. Those that are in our `copies` are confirmed afresh, like any other write.
+    pub(super) fn confirm_afresh(&mut self, positions: &RangeSet<u64>, copies: &[Run]) {
+        let lacked = self.lacked();
         for copy in copies {
-            let start = positions
-                .overlapping(&copy.positions())
-                .next()
-                .map_or(copy.start, |it| it.start.max(copy.start));
-            if !lost.overlaps(&(start..copy.end)) {
-                self.now.add(Run { start, base: None, ..*copy }, 0);
+            let Some(first) = positions.overlapping(&copy.positions()).next() else { continue };
+            let start = first.start.max(copy.start);
+            if !lacked.overlaps(&(start..copy.end)) {
+                self.now.runs.add(Run { start, base: None, ..*copy }, 0);
+                self.has_changed = true;
             }
         }
-        self.has_changed |= !positions.is_empty();
     }
 
     pub(super) fn write_off(&mut self, lost: &RangeSet<u64>) {
-        lost.iter().for_each(|it| self.now.fates.write_off(it.clone()));
+        self.now.fates.write_off(lost);
+        self.now.findings.unfound.forget(lost);
         self.has_changed = true;
-    }
-
-    /// `missing` is what an archive could not find.
-    pub(super) fn confirmed(
-        &self,
-        lineage: &Lineage,
-        logs: impl Iterator<Item = Priority>,
-        missing: &RangeSet<u64>,
-    ) -> Confirmed {
-        let accounts = self.now.runs.iter().filter(|(run, _)| run.is_of_losses());
-        let mut lacks = Vec::from_iter(accounts.map(|(run, _)| (run.positions(), Lack::Unannounced)));
-        let (mut released, mut rotted) = (Vec::new(), Vec::new());
-        for log in logs {
-            let (shifted, outbox) = (lineage.outbox(log), lineage.outbox(log).unshifted());
-            // Read first, since whatever the cursor passes has been judged by then.
-            released.push(outbox.cursor().position);
-            lacks.extend(outbox.spans_set_aside().into_iter().map(|positions| (positions, Lack::Unsent)));
-            rotted.extend(outbox.rotted_positions());
-            for (stretches, lack) in [
-                (&self.unannounced(), Lack::Unannounced),
-                (missing, Lack::Missing),
-                (&self.now.fates.lost(), Lack::Lost),
-            ] {
-                let own = stretches.iter().filter(|it| it.start < LOSS_LOG && Priority::at(it.start) == log);
-                lacks.extend(own.map(|it| (shifted.to_outbox(it.start)..shifted.to_outbox(it.end), lack)));
-            }
-        }
-        Confirmed::new(released, lacks, rotted)
     }
 }
 
 impl Ledger {
-    /// Has no delta rest on what is lost, and has the watched files saved again that had a part there. Nobody wants back
-    /// what an admin has retracted.
-    fn tell_outboxes(&self, cx: &Cx, ranges: &SendRanges, lineage: &Lineage) {
-        let lost = self.fates.lost();
-        if lost.is_empty() && lineage.outboxes().iter().all(|it| it.gone().is_none()) {
-            return;
+    fn chains(&self, logs: Logs) -> Chains {
+        let mut chains = Chains::default();
+        for landed in logs.ranges.all().iter().map(|range| range.landed) {
+            landed.prev.into_iter().for_each(|tip| chains.learn_tip(landed.position, tip));
         }
-        let retracted = set_of(cx.roster.retracted_positions(cx.me()).map(|at| at..at.saturating_add(1)));
-        let wanted = without(lost.clone(), &retracted);
-        for log in Priority::ALL.into_iter().filter(|&log| !ranges.of(log).is_empty()) {
-            let (shifted, outbox) = (lineage.outbox(log), lineage.outbox(log).unshifted());
-            let ours = set_of(Some(shifted.in_log(outbox.start()..outbox.end())));
-            let own = |positions: &RangeSet<u64>| {
-                Vec::from_iter(
-                    positions
-                        .intersection(&ours)
-                        .map(|it| shifted.to_outbox(it.start)..shifted.to_outbox(it.end)),
-                )
-            };
-            own(&lost).into_iter().for_each(|positions| outbox.note_gone(positions));
-            outbox.set_to_save_again(own(&wanted));
-        }
-    }
-
-    /// A run grows only while the same three archives take it, since no others may have all of it yet.
-    fn add(&mut self, run: Run, holders: u32) {
-        match self.runs.iter_mut().find(|(other, _)| other.tip == run.tip) {
-            Some((other, _)) => *other = run.min(*other),
-            None => self.runs.push((run, holders)),
-        }
-        while self.join(|ours, theirs| ours == theirs) {}
-        while self.runs.len() > AWAITED_RUNS && self.join(|_, _| true) {}
-    }
-
-    /// Joins the oldest two runs of which one follows the other. False if there are none.
-    fn join(&mut self, go_together: impl Fn(u32, u32) -> bool) -> bool {
-        for (earlier, &(first, ours)) in self.runs.iter().enumerate() {
-            let follows = |&(next, theirs): &(Run, u32)| {
-                next.base == Some(first.tip) && next.start == first.end && go_together(ours, theirs)
-            };
-            if let Some(later) = self.runs.iter().position(follows) {
-                self.runs[later].0 = Run { start: first.start, base: first.base, ..self.runs[later].0 };
-                self.runs.remove(earlier);
-                return true;
-            }
-        }
-        false
-    }
-
-    fn owes_the_same_as(&self, other: &Self) -> bool {
-        let chains = |ledger: &Self| {
-            let mut joined = Self { runs: ledger.runs.clone(), ..Self::default() };
-            while joined.join(|_, _| true) {}
-            BTreeMap::from_iter(joined.runs.into_iter().map(|(run, _)| (run.tip, run.positions())))
-        };
-        chains(self) == chains(other) && self.fates == other.fates
-    }
-
-    /// The positions of the logs that have landed since this was saved.
-    fn landed_since(&self, ranges: &SendRanges, lineage: &Lineage) -> RangeSet<u64> {
-        let mut since = RangeSet::new();
-        for then in &self.unlanded {
-            let log = Priority::at(then.start);
-            if !ranges.of(log).is_empty() {
-                since.extend(landed_among(lineage.outbox(log).in_log(then.clone()), log, ranges, lineage));
-            }
-        }
-        since
-    }
-
-    /// Of a log that this does not name, as after an upgrade or damage, all is owed that the store has, and the last object.
-    fn landed_in_unknown_logs(
-        &self,
-        ranges: &SendRanges,
-        lineage: &Lineage,
-        stored: &[Run],
-    ) -> Vec<Range<u64>> {
-        let is_unknown = |&log: &Priority| {
-            !ranges.of(log).is_empty()
-                && self.unlanded.iter().all(|it| Priority::at(it.start) != log)
-                && ranges.front(log).prev.is_none_or(|last| !self.landed.contains(&last))
-        };
-        let landed = |log| {
-            let front = ranges.front(log).position;
-            let known = stored.iter().map(Run::positions).chain(Some(front.saturating_sub(1)..front));
-            known.flat_map(move |positions| landed_among(positions, log, ranges, lineage))
-        };
-        Priority::ALL.into_iter().filter(is_unknown).flat_map(landed).collect()
-    }
-}
-
-/// Those of these positions that a log's present outbox has had, and that have landed.
-fn landed_among(
-    positions: Range<u64>,
-    log: Priority,
-    ranges: &SendRanges,
-    lineage: &Lineage,
-) -> Vec<Range<u64>> {
-    let outbox = lineage.outbox(log);
-    let starts = [outbox.to_log(outbox.unshifted().start())]
-        .into_iter()
-        .chain(ranges.of(log).iter().map(|it| it.end()));
-    let landed = starts.zip(ranges.of(log)).map(|(start, range)| start..range.landed.position);
-    landed
-        .map(|it| it.start.max(positions.start)..it.end.min(positions.end))
-        .filter(|it| !it.is_empty())
-        .collect()
-}
-
-impl Chains {
-    fn of(ranges: &SendRanges, ledger: &Ledger) -> Self {
-        let tips = ranges.all().iter().filter_map(|range| Some((range.landed.position, range.landed.prev?)));
-        let mut chains = Self { tips: tips.collect(), starts: Vec::new() };
-        ledger.runs.iter().for_each(|(run, _)| chains.learn(run));
+        self.runs.iter().for_each(|run| chains.learn(&run));
         chains
     }
 
-    fn learn(&mut self, run: &Run) {
-        self.tips.entry(run.end).or_insert(run.tip);
-        match run.base {
-            Some(base) => _ = self.tips.entry(run.start).or_insert(base),
-            None => self.starts.push(run.start),
+    /// False for a log that this does not name, as after an upgrade or damage.
+    fn knows(&self, log: Priority, logs: Logs) -> bool {
+        self.unlanded.iter().any(|it| Priority::at(it.start) == log)
+            || logs.ranges.front(log).prev.is_some_and(|last| self.landed.contains(&last))
+    }
+
+    /// The positions of the logs that have landed since this was saved.
+    fn landed_since(&self, logs: Logs) -> RangeSet<u64> {
+        let mut since = RangeSet::new();
+        for log in logs.all() {
+            let then = self.unlanded.iter().filter(|it| Priority::at(it.start) == log);
+            since.extend(
+                &set_of(then.map(|it| logs.lineage.outbox(log).in_log(it.clone()))) & &logs.landed(log),
+            );
         }
+        since
     }
-
-    /// The runs that have these positions. What comes after the last known batch of a chain is a hole.
-    fn runs_at(&self, positions: Range<u64>) -> Vec<Run> {
-        let mut from = positions.start;
-        let run_to = |(&end, &tip): (&u64, &BatchId)| {
-            let start = self.starts.iter().copied().filter(|&start| start < end).fold(from, u64::max);
-            from = end;
-            let base = self.tips.get(&start).copied().filter(|_| !self.starts.contains(&start));
-            Run { start, end, base, tip }
-        };
-        self.tips.range(positions.start + 1..=positions.end).map(run_to).collect()
-    }
-}
-
-fn run_of(batch: &Batch) -> Run {
-    Run { start: batch.first(), end: batch.end(), base: batch.prev(), tip: batch.id() }
 }

@@ -4,10 +4,11 @@
 //! leaves out the signature, so it is known once its cut is. The newest batch can then name one that has yet
 //! to be signed, and when the backlog has followed, archives have one run, as if all had come in order.
 //!
-//! If the backlog needs a cover after all, or part of it rots, its ids are others. That costs one more run.
+//! If the backlog needs a cover after all, or part of it rots, its ids are others. That costs one more run. So a [`Foretold`] id is
+//! only ever given to the next batch to name, and is never taken for that of a batch which has landed.
 
 use blindmesh_seal::{BatchId, Draft, MachineId, MeshId};
-use blindmesh_store::{Cut, OutboxCursor, Result};
+use blindmesh_store::{Cut, Result};
 
 use super::eras::Eras;
 use super::flight::cost_of;
@@ -18,10 +19,17 @@ const NEWEST_BYTES: u64 = 8 << 10;
 /// How much one task reads, so that an upload need not wait long for the disk.
 const STEP_BYTES: u64 = 4 << 20;
 
+/// A position, and the batch that is expected to end there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Foretold {
+    pub position: u64,
+    id: Option<BatchId>,
+}
+
 /// If a range is cut in batches of `batch_bytes`, one of them will end at `cursor`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Plan {
-    pub cursor: OutboxCursor,
+    pub cursor: Foretold,
     pub batch_bytes: usize,
     /// About what those batches cost to send, less those that have been cut since.
     pub bytes: u64,
@@ -66,28 +74,28 @@ impl Planning {
         if cut.draft.items.is_empty() {
             return plan;
         }
-        let prev = Some(foretell(self.mesh, self.producer, &self.eras, &cut.draft, plan.cursor));
-        let cursor = OutboxCursor { position: cut.positions().end, prev };
+        let cursor = plan.cursor.then(self.mesh, self.producer, &self.eras, &cut.draft);
         Plan { cursor, bytes: plan.bytes + cost_of(&cut.draft), ..plan }
     }
 }
 
-/// The id of the batch that `cut` will become, if the batch before it ends at `before`.
-pub(super) fn foretell(
-    mesh: MeshId,
-    producer: MachineId,
-    eras: &Eras,
-    draft: &Draft,
-    before: OutboxCursor,
-) -> BatchId {
-    let mut draft = draft.clone();
-    draft.era = eras.of(&draft);
-    draft.id(mesh, producer, batch_ending_at(draft.first, before))
-}
+impl Foretold {
+    pub fn new(position: u64, id: Option<BatchId>) -> Self {
+        Self { position, id }
+    }
 
-/// The batch before a cursor, unless rot has left a gap between that and `position`.
-pub(super) fn batch_ending_at(position: u64, cursor: OutboxCursor) -> Option<BatchId> {
-    if cursor.position == position { cursor.prev } else { None }
+    /// The end of the batch that the next `draft` will become.
+    pub(super) fn then(self, mesh: MeshId, producer: MachineId, eras: &Eras, draft: &Draft) -> Self {
+        let mut draft = draft.clone();
+        draft.era = eras.of(&draft);
+        let id = draft.id(mesh, producer, self.prev_at(draft.first));
+        Self::new(draft.first + draft.items.len() as u64, Some(id))
+    }
+
+    /// What a batch that begins at `first` is to name. That is nothing if rot has left a gap.
+    pub fn prev_at(self, first: u64) -> Option<BatchId> {
+        self.id.filter(|_| self.position == first)
+    }
 }
 
 /// How many of a cut's objects are not among the newest. The last always is.

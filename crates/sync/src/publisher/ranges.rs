@@ -15,6 +15,7 @@ use minicbor::{Decode, Encode};
 use super::adopt::Adoption;
 use super::landed::may_be_fetched;
 use super::outbox::ShiftedOutbox;
+use super::plan::Foretold;
 use crate::Now;
 use crate::cx::Cx;
 
@@ -27,8 +28,10 @@ const FIRST_JUMP_PAUSE: Duration = Duration::from_millis(250);
 const MOST_RANGES_TO_SPLIT: usize = 5;
 
 pub(super) struct SendRange {
-    /// From its start to here, it is replicated.
+    /// From its start to here, it is replicated. It names only a batch that has landed.
     pub landed: OutboxCursor,
+    /// What its first batch names, until that has landed, if it began ahead of the range before it.
+    foretold: Option<Foretold>,
     /// Its first object that is in no flight.
     pub next_cut: u64,
     pub closed: Option<Closure>,
@@ -50,7 +53,19 @@ pub(super) struct Closure {
 
 impl SendRange {
     fn new(landed: OutboxCursor, closed: Option<Closure>) -> Self {
-        Self { landed, next_cut: landed.position, closed, adoption: Adoption::default() }
+        Self { landed, foretold: None, next_cut: landed.position, closed, adoption: Adoption::default() }
+    }
+
+    fn ahead(start: Foretold, closed: Option<Closure>) -> Self {
+        Self {
+            foretold: Some(start),
+            ..Self::new(OutboxCursor { position: start.position, prev: None }, closed)
+        }
+    }
+
+    /// What its next batch follows.
+    pub fn before(&self) -> Foretold {
+        self.foretold.unwrap_or(Foretold::new(self.landed.position, self.landed.prev))
     }
 
     pub fn priority(&self) -> Priority {
@@ -125,7 +140,8 @@ struct LogNotes {
 
 #[derive(Default, Encode, Decode)]
 struct Saved {
-    /// Each range's landed position, the batch that ends there, and its closure.
+    /// Each range's landed position, the batch that ends there, and its closure. That batch is only foretold if the range
+    /// before ends there too.
     #[n(0)]
     ranges: Vec<(u64, Option<BatchId>, Option<Closure>)>,
     #[n(1)]
@@ -149,11 +165,17 @@ impl SendRanges {
     pub fn load(&mut self, cx: &mut Cx, outbox: &ShiftedOutbox) {
         let log = outbox.priority();
         let (Saved { ranges, highest }, released) = (cx.load_state(FILES[log]), outbox.cursor());
-        let range = |(position, prev, closed)| {
-            SendRange::new(
-                if position > released.position { OutboxCursor { position, prev } } else { released },
-                closed,
-            )
+        let mut last_end = None;
+        let range = |(position, prev, closed): (_, _, Option<Closure>)| {
+            let is_ahead =
+                std::mem::replace(&mut last_end, closed.as_ref().map(|it| it.end)) == Some(position);
+            if position <= released.position {
+                SendRange::new(released, closed)
+            } else if is_ahead {
+                SendRange::ahead(Foretold::new(position, prev), closed)
+            } else {
+                SendRange::new(OutboxCursor { position, prev }, closed)
+            }
         };
         let ranges: Vec<_> =
             ranges.into_iter().map(range).filter(|range| range.landed.position < range.end()).collect();
@@ -190,7 +212,16 @@ impl SendRanges {
     pub fn save(&mut self, cx: &mut Cx, log: Priority) {
         let mut saved = Saved::default();
         if self.of(log).len() > 1 {
-            let row = |range: &SendRange| (range.landed.position, range.landed.prev, range.closed.clone());
+            let mut last_end = None;
+            let row = |range: &SendRange| {
+                let OutboxCursor { position, prev } = range.landed;
+                let is_ahead = last_end.replace(range.end()) == Some(position);
+                (
+                    position,
+                    if is_ahead { range.before().prev_at(position) } else { prev },
+                    range.closed.clone(),
+                )
+            };
             saved = Saved { ranges: self.of(log).iter().map(row).collect(), highest: self.logs[log].highest };
         }
         self.logs[log].save_at = None;
@@ -244,12 +275,12 @@ impl SendRanges {
         self.logs[log].jumped_at.map_or(Now::ZERO, |at| at + pause)
     }
 
-    /// Closes a log's newest range, and begins another after it. `last` is the batch that will end there.
-    pub fn jump(&mut self, cx: &mut Cx, log: Priority, closure: Closure, last: Option<BatchId>) {
-        let (start, index) = (OutboxCursor { position: closure.end, prev: last }, self.indices(log).end);
+    /// Closes a log's newest range, and begins another at the `start` that follows it.
+    pub fn jump(&mut self, cx: &mut Cx, log: Priority, closure: Closure, start: Foretold) {
+        let index = self.indices(log).end;
         let adoption = self.newest(log).adoption.concluded();
         self.ranges[index - 1].closed = Some(closure);
-        self.ranges.insert(index, SendRange { adoption, ..SendRange::new(start, None) });
+        self.ranges.insert(index, SendRange { adoption, ..SendRange::ahead(start, None) });
         self.logs[log].jumped_at = Some(cx.now);
         self.save(cx, log);
     }
@@ -261,11 +292,11 @@ impl SendRanges {
     }
 
     /// Ends a range at `start`, and makes the rest of it a range of its own, which is cut as was planned.
-    pub fn split(&mut self, cx: &mut Cx, index: usize, start: OutboxCursor) {
+    pub fn split(&mut self, cx: &mut Cx, index: usize, start: Foretold) {
         let front = &mut self.ranges[index];
         let concluded = front.adoption.concluded();
         let (adoption, next_cut) = (std::mem::replace(&mut front.adoption, concluded), front.next_cut);
-        let rest = SendRange { landed: start, next_cut, closed: front.closed.clone(), adoption };
+        let rest = SendRange { next_cut, adoption, ..SendRange::ahead(start, front.closed.clone()) };
         // An open range is split only after its first batch.
         let as_one_batch = Closure { end: 0, early_ends: vec![start.position], batch_bytes: 0 };
         (front.closed.get_or_insert(as_one_batch).end, front.next_cut) = (start.position, start.position);
@@ -275,7 +306,7 @@ impl SendRanges {
 
     /// A range has landed as far as `cursor`. `last` is the object before that, unless it has rotted.
     pub fn land(&mut self, cx: &Cx, index: usize, cursor: OutboxCursor, last: Option<ObjectId>) {
-        self.ranges[index].landed = cursor;
+        (self.ranges[index].landed, self.ranges[index].foretold) = (cursor, None);
         let log = self.ranges[index].priority();
         let (is_front, notes) = (index == self.indices(log).start, &mut self.logs[log]);
         notes.highest = notes.highest.max(last.map(|id| (cursor.position - 1, id)));
@@ -285,6 +316,13 @@ impl SendRanges {
     }
 
     pub fn drop_finished(&mut self, cx: &Cx) {
+        for index in 1..self.ranges.len() {
+            let (before, end) = (self.ranges[index - 1].landed, self.ranges[index - 1].end());
+            let next = &mut self.ranges[index];
+            if before.position == end && next.landed.position == end {
+                next.landed = before;
+            }
+        }
         for range in self.ranges.extract_if(.., |range| range.landed.position >= range.end()) {
             self.logs[range.priority()].save_at.get_or_insert(cx.now + SAVE_EVERY);
         }

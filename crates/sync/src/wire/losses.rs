@@ -9,14 +9,15 @@ use minicbor::{Decode, Encode};
 
 use super::bounded;
 use crate::Receipt;
-use crate::limits::{ASKED_STRETCHES, COPIES, RUNS_PER_PRODUCER};
+use crate::limits::{ARCHIVES_NAMED, ASKED_STRETCHES, COPIES, RUNS_PER_PRODUCER};
 
-/// All that a producer has had receipts for.
+/// All that a producer has had receipts for. Positions that it names as [`Standing::Lost`] may have another standing too. It then
+/// wants signatures for either outcome. An empty stretch only dates the question.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 #[cbor(transparent)]
 pub struct Question(#[cbor(n(0), decode_with = "bounded::list::<_, _, ASKED_STRETCHES>")] pub Vec<Stretch>);
 
-/// Some positions of one log. If they end with its last batch, `tip` is the start of that one's id.
+/// Some positions of one log. `tip` is the start of the id of the batch that they end with, if that is known.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 #[rustfmt::skip]
 pub struct Stretch {
@@ -35,7 +36,7 @@ pub enum Standing {
     #[n(0)] Replicated,
     /// A quorum had its announcement.
     #[n(1)] Announced,
-    /// It has been proved lost, so only its return is news.
+    /// Its return is news, and has to be signed for.
     #[n(2)] Lost,
 }
 
@@ -55,7 +56,7 @@ pub enum Verdict {
     #[n(2)] Lost(#[n(0)] SignedLoss),
 }
 
-/// Positions that no archive has, whether live or dark.
+/// Positions that no archive in reach has. Earlier releases know only the first two fields, and so accept no signature for more.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 #[rustfmt::skip]
 pub struct Loss {
@@ -63,6 +64,24 @@ pub struct Loss {
     #[cbor(n(0), decode_with = "bounded::list::<_, _, ASKED_STRETCHES>")] pub announced: Vec<Range<u64>>,
     /// Of these they have no trace.
     #[cbor(n(1), decode_with = "bounded::list::<_, _, ASKED_STRETCHES>")] pub traceless: Vec<Range<u64>>,
+    /// Unless every member has said so, they are only unfound.
+    #[n(2)] pub unheard: Option<Unheard>,
+    #[n(3)] pub found: Option<Found>,
+}
+
+/// The starts of the ids of the archives that may still have something.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[cbor(transparent)]
+pub struct Unheard(#[cbor(n(0), decode_with = "bounded::list::<_, _, ARCHIVES_NAMED>")] pub Vec<u32>);
+
+/// Positions that were asked about as [`Standing::Lost`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Found {
+    /// An archive in reach has these, with their keys.
+    #[cbor(n(0), decode_with = "bounded::list::<_, _, ASKED_STRETCHES>")] pub held: Vec<Range<u64>>,
+    /// Those of them whose announcement a quorum has stored.
+    #[cbor(n(1), decode_with = "bounded::list::<_, _, ASKED_STRETCHES>")] pub announced: Vec<Range<u64>>,
 }
 
 /// A loss, and the signatures of the archives that have each found it.

@@ -18,6 +18,8 @@ pub struct Proof {
     ends_at_start: Vec<u64>,
     /// Whether the archives owe nothing for those.
     covers_earlier_runs: bool,
+    /// Whether they cannot find one of those, and it is not written off.
+    lacks_any_of_earlier_runs: bool,
     /// Whether a finished file lacks only what the archives must be asked for.
     is_wanted: bool,
 }
@@ -26,7 +28,13 @@ impl Proof {
     pub fn new(at_start: OutboxMarks) -> Self {
         let others = at_start.others.values().flatten().map(|outbox| outbox.end);
         let ends_at_start = others.chain([at_start.end]).collect();
-        Self { confirmed: Confirmed::default(), ends_at_start, covers_earlier_runs: false, is_wanted: false }
+        Self {
+            confirmed: Confirmed::default(),
+            ends_at_start,
+            covers_earlier_runs: false,
+            lacks_any_of_earlier_runs: true,
+            is_wanted: false,
+        }
     }
 
     /// What the archives lack of a cursor's parts. Rot in the outbox is left to the count of losses, since other files'
@@ -36,6 +44,16 @@ impl Proof {
             self.confirmed.lack_of(last_before(it.end)).max(self.confirmed.lack_of_the_intact(it))
         };
         cursor.stretches().filter_map(of_stretch).max()
+    }
+
+    /// Whether the archives are known to have every part that a cursor has had, even in a run that deleted nothing.
+    fn covers_all_of(&self, cursor: &Cursor) -> bool {
+        let mut earlier = cursor.replicated().peekable();
+        // An earlier release kept no positions, so any write of an earlier run may be this file's.
+        let is_placed = earlier.peek().is_some() || cursor.stretches().next().is_some();
+        earlier.all(|it| !self.confirmed.is_missing(it))
+            && self.lack_of(cursor).is_none()
+            && (is_placed || !self.lacks_any_of_earlier_runs)
     }
 
     /// Whether it may cover the file whose cursor has this `unsent_end`.
@@ -58,7 +76,9 @@ impl Tracker {
 
     /// Call it before a scan, and before the outbox's marks are read for that.
     pub(in crate::watch) fn note_confirmed(&mut self, confirmed: Confirmed) {
-        self.proof.covers_earlier_runs = confirmed.clone().before(&self.proof.ends_at_start).owed().is_none();
+        let earlier = confirmed.clone().before(&self.proof.ends_at_start);
+        self.proof.covers_earlier_runs = earlier.owed().is_none();
+        self.proof.lacks_any_of_earlier_runs = earlier.is_any_sought();
         (self.proof.confirmed, self.proof.is_wanted) = (confirmed, false);
     }
 
@@ -74,7 +94,7 @@ impl Tracker {
 
     /// Whether a file that is finished and saved is to be deleted.
     pub(super) fn may_delete_file_of(&self, cursor: &Cursor) -> bool {
-        self.may_delete(cursor.unsent_end()) && (!self.needs_proof() || self.proof.lack_of(cursor).is_none())
+        self.may_delete(cursor.unsent_end()) && (!self.needs_proof() || self.proof.covers_all_of(cursor))
     }
 
     /// Whether it could be, by the `unsent_end` of its cursor alone.
@@ -105,7 +125,7 @@ impl Tracker {
         }
         let (proof, mark) = (&self.proof, random(&mut *self.entropy));
         let save_again = |cursor: &mut Cursor| {
-            if proof.lack_of(cursor) == Some(Lack::Lost) {
+            if matches!(proof.lack_of(cursor), Some(Lack::Unfound | Lack::Lost)) {
                 cursor.start_over();
             }
             cursor.set_unsent(Vec::new());
@@ -113,7 +133,10 @@ impl Tracker {
         };
         // Only the last part in each log is sure to be this file's. For any other, it is saved again once it is finished.
         let judge = |cursor: &mut Cursor| {
-            if cursor.stretches().any(|it| proof.confirmed.lack_of(last_before(it.end)) >= Some(Lack::Lost)) {
+            if cursor
+                .stretches()
+                .any(|it| proof.confirmed.lack_of(last_before(it.end)) >= Some(Lack::Unfound))
+            {
                 save_again(cursor);
             } else {
                 (cursor.is_replicated, cursor.earlier.may_be_unsent) = (true, false);
@@ -129,7 +152,7 @@ impl Tracker {
             judge,
         );
         for number in self.found.values().filter(|it| it.is_finished()).filter_map(|it| it.number) {
-            if self.cursors.get(number).is_some_and(|cursor| proof.lack_of(cursor) >= Some(Lack::Lost)) {
+            if self.cursors.get(number).is_some_and(|cursor| proof.lack_of(cursor) >= Some(Lack::Unfound)) {
                 self.cursors.update(number, save_again);
             }
         }

@@ -340,11 +340,15 @@ impl Fetcher {
         let (conn, (offered, lost)) = offers.last()?;
         let (ours, mut lost) = (Ours::of(cx, producer), lost.clone());
         // The producer has no seal for these, so a second copy would be no better than the first.
-        cx.store
-            .unkeyed(producer)
-            .unwrap_or_default()
-            .into_iter()
-            .for_each(|positions| lost.remove(positions));
+        let unkeyed = cx.store.unkeyed(producer).unwrap_or_default();
+        unkeyed.iter().for_each(|positions| lost.remove(positions.clone()));
+        // They are not held either, so only the list shows how far back a side of a fork has come.
+        let rival = |run: &Run| match ours.fork(run)? {
+            need if unkeyed.iter().any(|it| need.overlaps(it)) => {
+                Ours::on(&cx.store, blindmesh_store::Shelf::Listed, producer).rival(run)
+            }
+            _ => ours.rival(run),
+        };
         let mut gaps = &ours.gaps(offered) & &lost;
         claims.live_runs(producer).flat_map(|(_, runs)| runs).for_each(|run| gaps.remove(run.positions()));
         let mut runs = offered.iter().filter(|run| lost.overlaps(&run.positions()));
@@ -352,7 +356,7 @@ impl Fetcher {
             Some(gap) => {
                 Some((conn, *runs.find(|run| run.positions().contains(&gap.start))?, Need::Gap(gap.clone())))
             }
-            None => runs.find_map(|run| Some((conn, *run, ours.rival(run)?))),
+            None => runs.find_map(|run| Some((conn, *run, rival(run)?))),
         }
     }
 }

@@ -1,15 +1,13 @@
-//! What has become of each write since it was announced, or was proved lost. Positions are those of the logs.
+//! What the archives have said of each write since they signed for it. Positions are those of the logs.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
-use blindmesh_seal::{LOSS_LOG, Priority};
+use blindmesh_seal::LOSS_LOG;
 use minicbor::{Decode, Encode};
 use rangemap::{RangeMap, RangeSet};
 
-use crate::losses::ProvedLoss;
-
-/// Each hole in a log begins another announced stretch. Beyond so many, the oldest are no longer asked about.
-const ANNOUNCED_PER_LOG: usize = 16;
+use crate::losses::{set_of, without};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 #[cbor(index_only)]
@@ -24,13 +22,44 @@ pub(crate) enum Fate {
     #[n(3)] WrittenOff,
 }
 
+/// Only three archives' signatures, or a write-off, change these.
 #[derive(Clone, Default, PartialEq, Eq)]
 pub(crate) struct Fates(RangeMap<u64, Fate>);
+
+/// What the record has beside the fates. An earlier release passes over it.
+#[derive(Clone, Default, PartialEq, Eq, Encode, Decode)]
+#[rustfmt::skip]
+pub(super) struct Findings {
+    /// No batch has these, or a release that kept no more than its latest proofs has forgotten them.
+    #[cbor(n(0), with = "positions")] pub skipped: RangeSet<u64>,
+    /// The last archive that answered had none in reach that holds these. That proves nothing, but is reason enough to keep any copy.
+    #[cbor(n(1), with = "positions")] pub missing: RangeSet<u64>,
+    /// These would be lost, but that some archives are unheard.
+    #[n(2)] pub unfound: Fates,
+    /// The starts of those archives' ids.
+    #[n(3)] pub unheard: Vec<u32>,
+    /// The start of the id of the batch that ends at each of some lost or unfound positions. Another card may have used those too.
+    #[n(4)] pub tips: BTreeMap<u64, u32>,
+    /// How often something has been found again. A proof from before the last time is out of date.
+    #[n(5)] pub epoch: u64,
+    /// The archives are to sign afresh that they have these. Until they do, our copies are kept.
+    #[cbor(n(6), with = "positions")] pub to_check: RangeSet<u64>,
+    /// Lost or unfound positions at which the archives have another card's batches. These are back only when their stretch's tip is.
+    #[cbor(n(7), with = "positions")] pub supplanted: RangeSet<u64>,
+}
 
 impl Fates {
     /// The positions whose fate this picks.
     pub fn positions(&self, is_picked: impl Fn(Fate) -> bool) -> RangeSet<u64> {
         self.0.iter().filter(|&(_, &fate)| is_picked(fate)).map(|(positions, _)| positions.clone()).collect()
+    }
+
+    pub fn all(&self) -> RangeSet<u64> {
+        self.positions(|_| true)
+    }
+
+    pub fn announced(&self) -> RangeSet<u64> {
+        self.positions(|fate| fate == Fate::Announced)
     }
 
     pub fn lost(&self) -> RangeSet<u64> {
@@ -39,40 +68,34 @@ impl Fates {
 
     /// An announcement does not bring back what is lost.
     pub(super) fn on_announced(&mut self, positions: Range<u64>) {
-        self.change(positions, |fate| fate.or(Some(Fate::Announced)));
-        let announced = Vec::from_iter(self.positions(|fate| fate == Fate::Announced));
-        for log in announced.chunk_by(|one, next| Priority::at(one.start) == Priority::at(next.start)) {
-            log.iter().rev().skip(ANNOUNCED_PER_LOG).for_each(|old| self.0.remove(old.clone()));
+        let gaps = set_of(self.0.gaps(&(positions.start..positions.end.max(positions.start))));
+        self.set(&gaps, Fate::Announced);
+    }
+
+    pub(super) fn on_lost(&mut self, positions: Range<u64>, is_announced: bool) {
+        let news = without(set_of(Some(positions)), &self.positions(|fate| fate == Fate::WrittenOff));
+        self.set(&news, if is_announced { Fate::Lost } else { Fate::Traceless });
+    }
+
+    /// Gives the positions before the last of these the fate of that, unless it is to have been announced.
+    pub(super) fn extend_back(&mut self, positions: Range<u64>) {
+        if let Some(&fate) = self.0.get(&(positions.end - 1)).filter(|&&it| it != Fate::Announced) {
+            self.set(&without(set_of(Some(positions)), &self.lost()), fate);
         }
     }
 
-    pub(super) fn on_lost(&mut self, proof: &ProvedLoss) {
-        for (positions, is_announced) in proof.stretches() {
-            let lost = if is_announced { Fate::Lost } else { Fate::Traceless };
-            self.change(positions, |fate| fate.filter(|&it| it == Fate::WrittenOff).or(Some(lost)));
-        }
+    pub(super) fn write_off(&mut self, positions: &RangeSet<u64>) {
+        self.set(positions, Fate::WrittenOff);
     }
 
-    pub(super) fn on_found(&mut self, positions: Range<u64>) {
-        self.change(positions, |fate| fate.and(Some(Fate::Announced)));
+    pub(super) fn forget(&mut self, positions: &RangeSet<u64>) {
+        positions.iter().for_each(|it| self.0.remove(it.clone()));
     }
 
-    pub(super) fn write_off(&mut self, positions: Range<u64>) {
-        self.change(positions, |_| Some(Fate::WrittenOff));
-    }
-
-    fn change(&mut self, positions: Range<u64>, change: impl Fn(Option<Fate>) -> Option<Fate>) {
-        let positions = positions.start..positions.end.min(LOSS_LOG);
-        if positions.is_empty() {
-            return;
-        }
-        let known = self
-            .0
-            .overlapping(&positions)
-            .map(|(it, &fate)| (it.start.max(positions.start)..it.end.min(positions.end), Some(fate)));
-        for (part, fate) in Vec::from_iter(known.chain(self.0.gaps(&positions).map(|gap| (gap, None)))) {
-            self.0.extend(change(fate).map(|fate| (part, fate)));
-        }
+    fn set(&mut self, positions: &RangeSet<u64>, fate: Fate) {
+        let of_objects =
+            positions.iter().map(|it| it.start..it.end.min(LOSS_LOG)).filter(|it| !it.is_empty());
+        self.0.extend(of_objects.map(|it| (it, fate)));
     }
 }
 
@@ -90,5 +113,26 @@ impl<'b, C> Decode<'b, C> for Fates {
     fn decode(decoder: &mut minicbor::Decoder<'b>, context: &mut C) -> Result<Self, minicbor::decode::Error> {
         let stretches = Vec::<(Range<u64>, Fate)>::decode(decoder, context)?;
         Ok(Self(stretches.into_iter().filter(|(positions, _)| !positions.is_empty()).collect()))
+    }
+}
+
+mod positions {
+    use minicbor::{Decoder, Encoder};
+
+    use super::{Decode, Encode, Range, RangeSet, set_of};
+
+    pub fn encode<C, W: minicbor::encode::Write>(
+        positions: &RangeSet<u64>,
+        encoder: &mut Encoder<W>,
+        context: &mut C,
+    ) -> Result<(), minicbor::encode::Error<W::Error>> {
+        Vec::from_iter(positions.iter()).encode(encoder, context)
+    }
+
+    pub fn decode<C>(
+        decoder: &mut Decoder,
+        context: &mut C,
+    ) -> Result<RangeSet<u64>, minicbor::decode::Error> {
+        Vec::<Range<u64>>::decode(decoder, context).map(set_of)
     }
 }

@@ -7,6 +7,7 @@ mod head_starts;
 mod newest;
 mod parking;
 mod priorities;
+mod proofs;
 mod receipts;
 mod referrals;
 mod sessions;

@@ -274,7 +274,12 @@ fn one_signer_that_could_not_read_a_base_makes_orphans_of_its_deltas_alone_and_a
     gateway.commit();
     gateway.do_tasks();
     gateway.restart();
-    let lacks = [2, 3].map(|index| gateway.publisher.confirmed(&[]).lack_of(lost + index..lost + index + 1));
+    let lacks = [2, 3].map(|index| {
+        gateway
+            .publisher
+            .confirmed(&gateway.kit.roster, kit::id(GATEWAYS[0]))
+            .lack_of(lost + index..lost + index + 1)
+    });
     assert_eq!(lacks, [Some(Lack::Orphaned), Some(Lack::Unannounced)]);
     assert_eq!(gateway.outbox.unreadable_bases(), [lost]);
     assert_eq!([0, 1].map(|_| gateway.publisher.take_orphans(&mut gateway.kit.cx())), [1, 0]);
@@ -291,7 +296,11 @@ fn a_kill_does_not_make_a_gateway_forget_an_earlier_write_that_is_not_announced(
         gateway.save(100);
     }
     gateway.restart();
-    let lacks =
-        [0, 1, 2, 3].map(|index| gateway.publisher.confirmed(&[]).lack_of(first + index..first + index + 1));
+    let lacks = [0, 1, 2, 3].map(|index| {
+        gateway
+            .publisher
+            .confirmed(&gateway.kit.roster, kit::id(GATEWAYS[0]))
+            .lack_of(first + index..first + index + 1)
+    });
     assert_eq!(lacks, [Lack::Unannounced, Lack::Unannounced, Lack::Unannounced, Lack::Unsent].map(Some));
 }

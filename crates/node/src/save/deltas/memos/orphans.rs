@@ -48,7 +48,7 @@ impl Memos {
             let lack = confirmed.lack_of(delta.position..delta.position + 1);
             let is_orphan = lack == Some(Lack::Orphaned);
             orphans.extend(is_orphan.then_some(delta.id));
-            !(matches!(lack, None | Some(Lack::Lost)) || is_orphan && writes_off)
+            !(matches!(lack, None | Some(Lack::Unfound | Lack::Lost)) || is_orphan && writes_off)
         });
         orphans
     }

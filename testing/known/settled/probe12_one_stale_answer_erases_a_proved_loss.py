@@ -1,7 +1,7 @@
 """Three archives have proved to a gateway that a write is lost. One archive that has not heard then erases that, for good.
 
 Three archives sign for a write during a split. A fourth, on a slow line, learns that they have it, and is cut off. The three lose
-their disks, the loss is proved, and `sync` rightly exits 3. Then the three are off for a while, and the gateway happens to ask the
+their disks, the others sign that they lack it, and `sync` rightly exits 3. Then the three are off for a while, and the gateway happens to ask the
 fourth, which still believes their old lists. The gateway takes that for "found". Its alert ends, and `sync` exits 0, even once all
 nine archives are up and none has the write. So nobody puts the file again. That breaks Q122, Q123 and Q128.
 
@@ -60,10 +60,11 @@ with SplitMesh() as mesh:
     gauge.put("new.jpg", os.urandom(4_000_000))
     until(lambda: not gauge.status()["objects"]["unreplicated"], "the write gets no receipts")
     until(lambda: slow.status()["objects"]["known"] == 2, "the slow archive does not hear of it")
-    gauge.restart("--disk-budget", "1kB")
-    until(lambda: not held(gauge), "the gateway keeps its copy")
     mesh.links.cut("split", [slow.name], None, "reset")
     gauge.stop()
+    # No budget drops the copy of a write that is not announced, so the card loses it.
+    for file in [*gauge.dir.glob("data/large/*"), *gauge.dir.glob("data/segments/*")]:
+        file.unlink()
     for archive in signers:
         archive.stop()
     for archive in signers:
@@ -71,7 +72,7 @@ with SplitMesh() as mesh:
         archive.start()
     until(lambda: all(archive.status()["state"] == "ready" for archive in signers), "they do not catch up")
     gauge.start("--disk-budget", "1kB")
-    until(lambda: b"every archive has lost" in sync().stderr, "the loss is not proved")
+    until(lambda: b"not found among the archives" in sync().stderr, "the archives do not sign that they lack it")
 
     if not FAULT:
         mesh.links.mend("split")
