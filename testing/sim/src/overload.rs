@@ -1,7 +1,7 @@
 //! Archives that are short of processors. Whatever makes them look dark to each other must end when its cause does.
 
 use std::num::NonZeroU64;
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 use std::time::Duration;
 
 use blindmesh_roster::Offer;
@@ -11,7 +11,7 @@ use fastrand::Rng;
 use crate::Violation;
 use crate::cast::{self, Cast};
 use crate::line::Line;
-use crate::processors::stopwatch;
+use crate::processors::{Processor, stopwatch};
 use crate::shares::Terms;
 use crate::world::World;
 
@@ -70,10 +70,40 @@ fn slow_archives_hear_each_other_again_after_half_of_them_were_frozen() -> Resul
     let mut world = mesh_with_history()?;
     ARCHIVES.for_each(|archive| world.processors.slow_down(archive));
     ARCHIVES.step_by(2).for_each(|frozen| world.machines[frozen].paused_until = world.now + 40 * SECOND);
-    world.run_for(100 * SECOND)?;
-    for it in world.processors.iter() {
-        eprintln!("{:?} {:?}", it.worked, it.longest);
+    world.run_for(40 * SECOND)?;
+    world.run_for(60 * SECOND)?;
+    for Processor { worked, longest, .. } in world.processors.iter() {
+        assert!(
+            worked < 40 * SECOND && longest < SECOND,
+            "it worked for {worked:?}, and {longest:?} at once"
+        );
     }
     assert_well(&mut world);
+
+    // Real darkness is still reported in its time, and nobody else is blamed.
+    let (dark, lit) = (ARCHIVES.start..ARCHIVES.start + 4, ARCHIVES.start + 4..ARCHIVES.end);
+    dark.clone().try_for_each(|archive| world.stop(archive, true))?;
+    world.run_for(30 * SECOND)?;
+    for archive in lit {
+        let status = status_in_slices(&mut world, archive)?;
+        assert_eq!(status.holders.live, ARCHIVES.len() - dark.len());
+        for code in ["holders_dark", "below_three"] {
+            assert!(status.alerts.iter().any(|it| it.code == code), "{code}: {status:?}");
+        }
+    }
     Ok(())
+}
+
+/// As a running node asks for it.
+fn status_in_slices(world: &mut World, archive: usize) -> Result<Status, Violation> {
+    let (process, mut asked_at) = (world.process(archive).expect("it runs"), None);
+    loop {
+        let began = stopwatch();
+        let step = world.call(process, |engine, now| engine.status_for(now, *asked_at.get_or_insert(now)));
+        assert!(stopwatch() - began < SECOND, "`status` held the engine for {:?}", stopwatch() - began);
+        match step {
+            ControlFlow::Break(status) => return Ok(status),
+            ControlFlow::Continue(at) => world.run_for(world.machines[archive].when(at) - world.now)?,
+        }
+    }
 }

@@ -24,6 +24,10 @@ impl Claimers {
         self.0.get(&producer).into_iter().flat_map(|entry| &entry.places).map(|&place| place.into())
     }
 
+    pub fn has(&self, producer: MachineId) -> bool {
+        self.0.contains_key(&producer)
+    }
+
     /// A producer that nobody claims may have been claimed at any version.
     pub fn may_have_changed(&self, producer: MachineId, since_version: u64) -> bool {
         self.0.get(&producer).is_none_or(|entry| entry.changed_at_version > since_version)

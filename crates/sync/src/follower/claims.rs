@@ -253,6 +253,10 @@ impl Claims {
         self.claimers.changed_since(version)
     }
 
+    pub fn is_claimed(&self, producer: MachineId) -> bool {
+        self.claimers.has(producer)
+    }
+
     /// The archives that claim anything of a producer, in order of id.
     pub fn claimers_of(&self, producer: MachineId) -> impl Iterator<Item = (MachineId, &Claimant)> {
         self.claimers.of(producer).filter_map(|place| self.holders.get_index(place)).map(|(&id, it)| (id, it))

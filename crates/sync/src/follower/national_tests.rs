@@ -104,7 +104,7 @@ fn the_summary_that_is_kept_for_visitors_follows_writes_and_losses() {
         node.write(end..end + 3, end as u64);
         let follower = &mut node.follower;
         let afresh = super::Snapshot::of(&node.kit.cx(), &follower.claims, &follower.lost).summary();
-        assert_eq!(follower.summary_for_visitors(&node.kit.cx()), afresh);
+        assert_eq!(follower.summary_for_visitors(&mut node.kit.cx()), afresh);
 
         let (archive, lost) = node.peers.pop_first().unwrap();
         node.kit.disconnect(lost.conn);

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use blindmesh_roster::Role;
 
 use super::census::{self, Census, Snapshot};
-use super::{Follower, counts_by_runs, is_lazy};
+use super::{Follower, counts_by_runs, is_lazy, is_partial, producers};
 use crate::Now;
 use crate::chores::{Backlog, Chores, Slice};
 use crate::cx::Cx;
 use crate::limits::{CENSUS, REMEMBER_RUNS};
 use crate::news::News;
-use crate::wire::Message;
+use crate::wire::{Message, Summary};
 
 /// Each pause is counted from the end of the work before it. Otherwise work that outlasts its pause would never stop.
 #[derive(Default)]
@@ -24,6 +24,8 @@ pub(super) struct Rounds {
     is_turn_owed: bool,
     /// The producers that the present census has yet to count.
     uncounted: Backlog,
+    /// Those whose runs have yet to be remembered this time.
+    unremembered: Backlog,
     /// When the latest census began, and the version of the claims then.
     began: (Now, u64),
     /// When the latest began that has ended. Every tally held then, or was made later.
@@ -59,16 +61,21 @@ impl Follower {
             Chores::run(cx, |cx, slice| {
                 self.review_share(cx, slice);
                 self.watch_copies(cx, slice);
+                if !self.rounds.unremembered.is_empty() {
+                    self.go_on_remembering(cx, slice);
+                } else if self.last_summary.is_under_way() {
+                    self.summarise(cx, slice);
+                }
             });
-            if self.are_chores_waiting() {
-                cx.wake_by(cx.out.chores.rests_until());
-            }
+            self.wake_for_chores(cx);
         }
     }
 
     fn are_chores_waiting(&self) -> bool {
         self.rounds.is_turn_owed
-            || self.is_counting()
+            || !self.rounds.uncounted.is_empty()
+            || !self.rounds.unremembered.is_empty()
+            || self.last_summary.is_under_way()
             || self.share.is_under_way()
             || self.stranded.is_under_way()
             || self.comparisons.is_under_way()
@@ -94,10 +101,9 @@ impl Follower {
             self.audit_the_scarce(cx);
         }
         let could_differ = self.rounds.safe_at_version != Some(self.claims.version());
-        let is_remembering = cx.now >= self.rounds.next_remembering && self.has_runs_to_remember(cx);
-        if self.is_counting() {
+        if !self.rounds.uncounted.is_empty() {
             self.count(cx, slice);
-        } else if cx.now >= self.rounds.next_census && could_differ || is_remembering {
+        } else if cx.now >= self.rounds.next_census && could_differ {
             self.begin_census(cx);
             self.count(cx, slice);
         }
@@ -107,11 +113,8 @@ impl Follower {
                 cx.send_all(&self.census_takers(cx), &Message::Divergences(producer, found));
             }
         }
-        if cx.now >= self.rounds.next_remembering && !self.is_counting() {
-            self.rounds.next_remembering = cx.now + REMEMBER_RUNS;
-            if is_remembering {
-                self.lost.remember(cx, &self.claims);
-            }
+        if cx.now >= self.rounds.next_remembering {
+            self.begin_remembering(cx);
         }
     }
 
@@ -122,9 +125,41 @@ impl Follower {
         }
     }
 
-    /// Whether some tallies may be out of date.
+    /// Whether some of the figures that operators are shown may be out of date.
     pub fn is_counting(&self) -> bool {
         !self.rounds.uncounted.is_empty()
+            || self.last_summary.is_under_way()
+            || self.share.is_counting_short()
+    }
+
+    fn summarise(&mut self, cx: &Cx, slice: &Slice) {
+        if counts_by_runs(cx) {
+            self.last_summary.renew(cx.now, &Snapshot::of(cx, &self.claims, &self.lost), slice);
+        } else {
+            self.last_summary = Default::default();
+        }
+    }
+
+    /// The summary as the last census left it.
+    pub fn summary(&self, cx: &Cx) -> Summary {
+        self.last_summary.get(&Snapshot::of(cx, &self.claims, &self.lost))
+    }
+
+    /// The summary that a visitor is told. It does not wait for a long count.
+    pub fn summary_for_visitors(&mut self, cx: &mut Cx) -> Summary {
+        if is_partial(cx) && self.last_summary.is_due(cx.now, &self.claims) {
+            if !self.last_summary.is_under_way() {
+                Chores::run(cx, |cx, slice| self.summarise(cx, slice));
+            }
+            self.wake_for_chores(cx);
+        }
+        self.summary(cx)
+    }
+
+    fn wake_for_chores(&self, cx: &mut Cx) {
+        if self.are_chores_waiting() {
+            cx.wake_by(cx.out.chores.rests_until());
+        }
     }
 
     fn begin_census(&mut self, cx: &Cx) {
@@ -175,7 +210,7 @@ impl Follower {
     pub fn take_census(&mut self, cx: &mut Cx) -> (Arc<Census>, bool) {
         Chores::run_to_end(cx, |cx, slice| {
             self.begin_census(cx);
-            self.count(cx, slice);
+            self.count_for_operators(cx, slice);
         });
         self.census_so_far()
     }
@@ -188,13 +223,19 @@ impl Follower {
             } else {
                 self.rounds.uncounted.extend(self.tallies.take_changed(cx, &self.claims));
             }
-            self.count(cx, slice);
+            self.count_for_operators(cx, slice);
         });
-        if self.is_counting() {
+        if !self.rounds.uncounted.is_empty() {
             self.alarm.conclude(self.rounds.held_at);
-            cx.wake_by(cx.out.chores.rests_until());
         }
+        self.wake_for_chores(cx);
         !(self.is_counting() || self.alarm.is_alarming() && self.stranded.is_under_way())
+    }
+
+    fn count_for_operators(&mut self, cx: &mut Cx, slice: &Slice) {
+        self.count(cx, slice);
+        self.summarise(cx, slice);
+        self.share.count_short(cx, &self.claims, slice);
     }
 
     /// The tallies as they stand, and whether they are alarming.
@@ -206,12 +247,34 @@ impl Follower {
         counts_by_runs(cx) && self.claims.live() > usize::from(cx.role == Role::Archive)
     }
 
-    /// A node that counts by runs saves what it knows only from the have-lists: now and then, at each sync, and as it stops.
-    pub fn remember_runs(&mut self, cx: &mut Cx) {
+    fn begin_remembering(&mut self, cx: &Cx) {
         self.rounds.next_remembering = cx.now + REMEMBER_RUNS;
         if self.has_runs_to_remember(cx) {
-            self.take_census(cx);
-            self.lost.remember(cx, &self.claims);
+            self.rounds.unremembered.extend(producers(cx.roster));
+        }
+    }
+
+    fn go_on_remembering(&mut self, cx: &mut Cx, slice: &Slice) {
+        self.rounds.next_remembering = cx.now + REMEMBER_RUNS;
+        self.summarise(cx, slice);
+        // What is saved has to have a summary that is as new as its runs.
+        if !self.last_summary.is_under_way()
+            && slice.work_off(&mut self.rounds.unremembered, |lot| self.lost.remember(cx, &self.claims, lot))
+        {
+            let summary = self.summary(cx);
+            self.lost.save_remembered(cx, summary);
+        }
+    }
+
+    /// A node that counts by runs saves what it knows only from the have-lists: now and then, at each sync, and as it stops.
+    pub fn remember_runs(&mut self, cx: &mut Cx) {
+        self.begin_remembering(cx);
+        if self.has_runs_to_remember(cx) {
+            Chores::run_to_end(cx, |cx, slice| {
+                self.begin_census(cx);
+                self.count(cx, slice);
+                self.go_on_remembering(cx, slice);
+            });
         }
     }
 }

@@ -9,8 +9,8 @@ use rangemap::RangeSet;
 
 use super::Snapshot;
 use crate::cx::Cx;
+use crate::follower::Claims;
 use crate::follower::need::depths;
-use crate::follower::{Claims, producers};
 use crate::wire::Summary;
 
 const LAST_RUNS_FILE: &str = "last-runs";
@@ -31,9 +31,9 @@ impl LastRuns {
         cx.load_state(LAST_RUNS_FILE)
     }
 
-    pub fn of(snapshot: &Snapshot) -> Self {
-        let runs = producers(snapshot.roster).map(|producer| (producer, snapshot.last_runs(producer)));
-        Self { runs: runs.filter(|(_, runs)| !runs.is_empty()).collect(), summary: snapshot.summary() }
+    pub fn set(&mut self, producer: MachineId, runs: Vec<Run>) {
+        self.runs.remove(&producer);
+        self.runs.extend((!runs.is_empty()).then_some((producer, runs)));
     }
 
     pub fn save(&self, cx: &mut Cx) {

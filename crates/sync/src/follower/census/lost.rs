@@ -15,7 +15,7 @@ use super::unlisted::UnlistedObjects;
 use super::{Census, Snapshot, Vanished};
 use crate::cx::Cx;
 use crate::follower::{Claims, producers};
-use crate::wire::Lacked;
+use crate::wire::{Lacked, Summary};
 
 const LOST_FILE: &str = "lost";
 const GIVEN_UP_FILE: &str = "given-up";
@@ -51,9 +51,16 @@ impl Lost {
         self.unlisted.save(cx);
     }
 
-    /// Saves what a lazy laptop would otherwise forget along with the claims.
-    pub fn remember(&mut self, cx: &mut Cx, claims: &Claims) {
-        self.last_runs = LastRuns::of(&Snapshot::of(cx, claims, self));
+    /// Notes what a lazy laptop would otherwise forget of some producers along with the claims.
+    pub fn remember(&mut self, cx: &Cx, claims: &Claims, producers: Vec<MachineId>) {
+        for producer in producers {
+            let runs = Snapshot::of(cx, claims, self).last_runs(producer);
+            self.last_runs.set(producer, runs);
+        }
+    }
+
+    pub fn save_remembered(&mut self, cx: &mut Cx, summary: Summary) {
+        self.last_runs.summary = summary;
         self.last_runs.save(cx);
         self.unlisted.save(cx);
     }

@@ -7,29 +7,29 @@ use std::time::Duration;
 use blindmesh_roster::Role;
 use blindmesh_seal::{MachineId, saturating_u32};
 use blindmesh_store::{Run, Shelf};
-use foldhash::HashMap;
 use rangemap::RangeSet;
 
 use super::Snapshot;
 use crate::Now;
+use crate::chores::Slice;
 use crate::follower::claims::Claimant;
+use crate::follower::findings::Findings;
 use crate::follower::forks::{all_that_counts, all_that_counts_of};
 use crate::follower::have::length;
 use crate::follower::need::Ours;
-use crate::follower::producers;
+use crate::follower::{Claims, producers};
 use crate::wire::Summary;
 
 /// A summary hashes every producer's entry. So it is kept for some hundreds of times as long as that takes.
 const KEPT_PER_PRODUCER: Duration = Duration::from_micros(100);
 
-/// The summary that an archive which keeps a share last told its visitors.
+/// The latest summary of a node that counts by runs.
 #[derive(Default)]
 pub(crate) struct LastSummary {
-    summary: Summary,
-    of_version: Option<u64>,
-    /// The roster's records then, and whether only one archive was live. Either can change any entry.
-    manner: (usize, bool),
-    entries: HashMap<MachineId, Entry>,
+    summary: Option<Summary>,
+    of_version: u64,
+    /// They rest on the number of the roster's records, and on whether only one archive is live.
+    entries: Findings<Entry, (usize, bool)>,
     kept_until: Now,
 }
 
@@ -40,31 +40,30 @@ struct Entry {
 }
 
 impl LastSummary {
-    pub fn refresh(&mut self, now: Now, snapshot: &Snapshot) -> Summary {
-        let version = Some(snapshot.claims.version());
-        if !snapshot.is_partial {
-            return snapshot.summary();
-        }
-        if self.of_version != version && now >= self.kept_until {
-            self.renew_entries(snapshot);
-            self.summary = snapshot.add_up(producers(snapshot.roster).map(|it| &self.entries[&it]));
-            self.of_version = version;
-            self.kept_until = now + KEPT_PER_PRODUCER * saturating_u32(self.entries.len());
-        }
-        self.summary
+    /// Whether a visitor is worth a new one.
+    pub fn is_due(&self, now: Now, claims: &Claims) -> bool {
+        self.of_version != claims.version() && now >= self.kept_until
     }
 
-    fn renew_entries(&mut self, snapshot: &Snapshot) {
-        let manner = (snapshot.roster.record_count(), snapshot.claims.live() == 1);
-        if std::mem::replace(&mut self.manner, manner) != manner {
-            self.entries.clear();
+    pub fn is_under_way(&self) -> bool {
+        self.entries.is_under_way()
+    }
+
+    /// Goes on towards a new one.
+    pub fn renew(&mut self, now: Now, snapshot: &Snapshot, slice: &Slice) {
+        let Snapshot { roster, claims, .. } = snapshot;
+        let manner = (roster.record_count(), claims.live() == 1);
+        if self.entries.renew(claims, manner, slice, |producer| Some(snapshot.entry_by_runs(producer))) {
+            self.summary = Some(snapshot.add_up(producers(roster).filter_map(|it| self.entries.of(it))));
+            self.of_version = claims.version();
+            self.kept_until = now + KEPT_PER_PRODUCER * saturating_u32(producers(roster).count());
         }
-        let version = self.of_version.unwrap_or(0);
-        for producer in producers(snapshot.roster) {
-            if snapshot.claims.may_have_changed(producer, version) || !self.entries.contains_key(&producer) {
-                self.entries.insert(producer, snapshot.entry_by_runs(producer));
-            }
-        }
+    }
+
+    /// What [`Snapshot::summary`] gave when the last was made, if it takes a count by runs.
+    pub fn get(&self, snapshot: &Snapshot) -> Summary {
+        let kept = self.summary.filter(|_| snapshot.counts_by_runs() && snapshot.claims.live() > 0);
+        kept.unwrap_or_else(|| snapshot.summary())
     }
 }
 
@@ -82,10 +81,13 @@ impl Snapshot<'_> {
         // A gateway hears one archive at a time, and cannot tell that the others are dark.
         let is_dark =
             |holder: &Claimant| !holder.is_live && !holder.is_discounted && self.role != Role::Gateway;
-        let dark: Vec<_> = self.claims.iter().filter(|(_, holder)| is_dark(holder)).collect();
+        let is_any_dark = self.claims.iter().any(|(_, holder)| is_dark(holder));
         for producer in producers(self.roster) {
-            let claimed: Vec<_> =
-                dark.iter().flat_map(|(_, holder)| holder.list.runs(producer)).copied().collect();
+            let mut claimed = Vec::new();
+            if is_any_dark {
+                let dark = self.claims.claimers_of(producer).filter(|(_, holder)| is_dark(holder));
+                claimed.extend(dark.flat_map(|(_, holder)| holder.list.runs(producer)));
+            }
             let stranded = Ours::on(self.store, self.shelf, producer).gaps(&claimed);
             let mut runs = Vec::new();
             let mut count = self.store.objects(self.shelf, producer);

@@ -50,6 +50,7 @@ static NOTHING: LazyLock<RangeSet<u64>> = LazyLock::new(RangeSet::new);
 pub(crate) struct Share {
     memory: Memory,
     pub(super) reports: Reports,
+    shortages: outlook::Shortages,
     /// For each producer that this archive keeps, what other archives had when it began to. All else is new.
     old: BTreeMap<MachineId, Vec<Range<u64>>>,
     /// The ends of the logs of a visitor's other disks, which we need in order to show it those.

@@ -9,8 +9,10 @@ use rangemap::RangeSet;
 use super::memory::BRAKED_COPIES;
 use super::reports::are_of_use;
 use super::{Share, stretches};
+use crate::chores::Slice;
 use crate::cx::Cx;
-use crate::follower::{Claims, HaveList, producers};
+use crate::follower::findings::Findings;
+use crate::follower::{Claims, HaveList};
 use crate::limits::COPIES;
 use crate::wire::{Fill, Fullness, Notices};
 use crate::{ArchiveShare, SharesStatus};
@@ -19,6 +21,16 @@ use crate::{ArchiveShare, SharesStatus};
 const LEAST_OBJECT_BYTES: u64 = 32;
 /// An archive takes a batch while it has any room left, so it can exceed its room by the largest that is not measured first.
 const OVERSHOOT_BYTES: u64 = 16 << 20;
+
+/// They rest on the number of copies that is aimed at, and on what [`Share::count_short`] asks of each archive.
+pub(super) type Shortages = Findings<Shortage, (usize, Vec<(MachineId, [bool; 4])>)>;
+
+/// How many of a producer's objects have fewer copies than they are repaired to: in all, and among those of some archives.
+#[derive(Default)]
+pub(super) struct Shortage {
+    objects: u64,
+    by_holder: Vec<(MachineId, u64)>,
+}
 
 impl Share {
     fn live_fills<'a>(&'a self, claims: &'a Claims) -> impl Iterator<Item = (MachineId, &'a Fill)> {
@@ -67,6 +79,9 @@ impl Share {
             archives.insert(member.id, share);
         }
         let copies = self.copies_in_force(cx, claims);
+        for (holder, objects) in self.shortages.all().flat_map(|it| &it.by_holder) {
+            archives.entry(*holder).and_modify(|share| share.short = share.short.saturating_add(*objects));
+        }
         let declared =
             || archives.values().filter_map(|it| it.room_bytes.zip(it.used_bytes).filter(|_| !it.draining));
         let status = SharesStatus {
@@ -75,7 +90,7 @@ impl Share {
             room_bytes: declared().map(|(room, _)| room).fold(0, u64::saturating_add),
             used_bytes: declared().map(|(room, used)| used.min(room)).fold(0, u64::saturating_add),
             full_in_days: self.days_until_full(cx, claims, copies),
-            short: self.count_short(cx, claims, copies, &mut archives),
+            short: self.shortages.all().map(|it| it.objects).fold(0, u64::saturating_add),
             to_fetch: to_fetch(),
         };
         Some((status, archives))
@@ -88,21 +103,25 @@ impl Share {
         said.get(said.len() / 2).copied().unwrap_or(cx.shares.copies())
     }
 
-    /// Counts the objects that have fewer copies than they are repaired to: in all, and among those of each archive.
-    fn count_short(
-        &self,
-        cx: &Cx,
-        claims: &Claims,
-        copies: Option<usize>,
-        archives: &mut BTreeMap<MachineId, ArchiveShare>,
-    ) -> u64 {
+    pub fn is_counting_short(&self) -> bool {
+        self.shortages.is_under_way()
+    }
+
+    /// Goes on counting the objects that have fewer copies than they are repaired to, for the next [`outlook`](Self::outlook).
+    pub fn count_short(&mut self, cx: &Cx, claims: &Claims, slice: &Slice) {
+        if !are_of_use(cx.roster) {
+            return self.shortages = Shortages::default();
+        }
+        let archives = || cx.roster.archives().map(|it| it.id);
         let counts = |&id: &MachineId| cx.shares.archive(id).is_some_and(|it| it.counts);
         let most = if self.notices(claims).is_braked { BRAKED_COPIES } else { usize::MAX };
-        let target = copies.unwrap_or(COPIES).min(most).min(archives.keys().copied().filter(counts).count());
+        let copies = self.copies_in_force(cx, claims);
+        let target = copies.unwrap_or(COPIES).min(most).min(archives().filter(counts).count());
         let listens = |id| cx.shares.archive(id).is_some_and(|it| it.listens);
-        let can_be_in_reach = archives.keys().any(|&id| listens(id) && cx.shares.is_open(id));
-        let mut short = 0u64;
-        for producer in producers(cx.roster) {
+        let can_be_in_reach = archives().any(|id| listens(id) && cx.shares.is_open(id));
+        let traits = |id| (id, [counts(&id), listens(id), cx.shares.is_open(id), cx.roster.is_draining(id)]);
+        self.shortages.renew(claims, (target, archives().map(traits).collect()), slice, |producer| {
+            let mut short = Shortage::default();
             for stretch in stretches::of(claims, producer) {
                 let objects = stretch.positions.end.min(LOSS_LOG).saturating_sub(stretch.positions.start);
                 let counting = || stretch.holders.iter().copied().filter(counts);
@@ -112,15 +131,12 @@ impl Share {
                 // that can be dialled go, even if no other archive with an address has room for it.
                 let rests_on_the_draining = counting().filter(|&it| claims.counts(it)).count() < COPIES
                     || stretch.holders.iter().copied().any(listens) && !counting().any(listens);
-                short = short.saturating_add(if is_short { objects } else { 0 });
-                for holder in stretch.holders.iter().filter(|_| is_short || rests_on_the_draining) {
-                    if let Some(share) = archives.get_mut(holder).filter(|it| is_short || it.draining) {
-                        share.short = share.short.saturating_add(objects);
-                    }
-                }
+                short.objects = short.objects.saturating_add(if is_short { objects } else { 0 });
+                let is_concerned = |&&it: &&_| is_short || rests_on_the_draining && cx.roster.is_draining(it);
+                short.by_holder.extend(stretch.holders.iter().filter(is_concerned).map(|&it| (it, objects)));
             }
-        }
-        short
+            (cx.is_writer(producer) && !short.by_holder.is_empty()).then_some(short)
+        });
     }
 
     /// In how many days new data will no longer get all its copies, at the recent pace.
