@@ -22,6 +22,8 @@ pub const DATA_FRAME_BYTES: usize = 64 * KIB;
 pub const RADIO_FRAME_BYTES: usize = 8 * KIB;
 /// One call to `transmit` stops adding parcels at this size.
 pub const TRANSMIT_BYTES: usize = 192 * KIB;
+/// With this much unsent, a connection is given nothing that it can do without, or can be told later.
+pub const BACKLOG_SPARING_BYTES: usize = 64 * KIB;
 /// With this much unsent, we stop reading requests from a gateway or an analyst.
 pub const BACKLOG_PAUSE_BYTES: usize = MIB;
 /// With this much unsent, the peer is not reading, and is dropped.
@@ -223,7 +225,7 @@ pub const EXTRA_CLAIMS: usize = 6 * RUNS_PER_LIST;
 /// Runs of one producer that are passed on, or taken as hearsay, for one dark archive.
 pub const STRANDED_RUNS: usize = 16;
 /// The same for all of them, from all senders together.
-pub const HEARSAY_RUNS: usize = 4 * RUNS_PER_LIST;
+pub const HEARSAY_RUNS: usize = RUNS_PER_LIST;
 /// Batches that may wait to be read back for a receipt.
 pub const REREADS: usize = 1_024;
 /// Requests for batches that we have open, in all.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use crate::chores::Chores;
-use crate::limits::{ALL_BACKLOG_BYTES, BACKLOG_BYTES, BACKLOG_PAUSE_BYTES};
+use crate::limits::{ALL_BACKLOG_BYTES, BACKLOG_BYTES, BACKLOG_PAUSE_BYTES, BACKLOG_SPARING_BYTES};
 use crate::news::News;
 use crate::rush::SigningPace;
 use crate::{Action, ConnId, Now, wire};
@@ -77,6 +77,10 @@ impl Outputs {
 
     pub fn queued_bytes(&self, conn: ConnId) -> usize {
         self.queues.get(&conn).map_or(0, Vec::len)
+    }
+
+    pub fn is_backed_up(&self, conn: ConnId) -> bool {
+        self.queued_bytes(conn) > BACKLOG_SPARING_BYTES
     }
 
     pub fn is_overflowing(&self, conn: ConnId) -> bool {

@@ -57,7 +57,10 @@ impl Follower {
         self.questions.0.insert(producer, cx.now);
         self.claims.asking_until.insert(producer, until);
         cx.wake_by(until);
-        cx.send_all(&cx.conns.archive_ids(), &Message::AskAbout(producer));
+        // One that is so far behind would answer long after we had stopped waiting.
+        let mut asked = cx.conns.archive_ids();
+        asked.retain(|&conn| !cx.out.is_backed_up(conn));
+        cx.send_all(&asked, &Message::AskAbout(producer));
     }
 
     /// The same, unless three archives are known to have what comes just before this position.

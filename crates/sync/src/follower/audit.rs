@@ -3,8 +3,9 @@
 //! An honest archive that finds rot withdraws the claim. So an archive fails only by going on claiming
 //! what it repeatedly cannot produce. The verdict is this node's own: no liar's word is ever taken.
 //!
-//! Being slow is no fault, and the slowness may be ours. So no clock of ours fails an audit. A question counts as
-//! ignored only once the archive has answered a much later ping, which came the same way and behind it.
+//! Being slow is no fault, and the slowness may be ours. So no clock of ours fails an audit. A heartbeat that comes behind a
+//! question shows that the archive has read that. The question counts as ignored only once the archive has also answered a ping
+//! that was sent much later than that heartbeat came. Two pings that were only *sent* far apart may be read in one go.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -21,7 +22,7 @@ use super::need::Ours;
 use super::{Claims, Fetcher, counts_by_runs, follows};
 use crate::Now;
 use crate::cx::Cx;
-use crate::limits::{COLD_WAIT, SILENCE};
+use crate::limits::{COLD_WAIT, LIVE_FOR, SILENCE};
 use crate::news::News;
 use crate::query::Asker;
 use crate::wire::{Query, Reply};
@@ -37,6 +38,8 @@ const RECHECK: Duration = Duration::from_secs(1);
 /// An archive answers every question within [`COLD_WAIT`], if only to say that its disk has not. This allows for
 /// a clock that is off, and a busy processor.
 const ANSWER_TIME: Duration = COLD_WAIT.saturating_mul(5);
+/// It has longer by this many times the wait for the heartbeat, since whatever held that up holds up each step of an answer.
+const STEPS_OF_AN_ANSWER: u32 = 4;
 /// Empty answers to requests for one claim, which we cannot sample because we do not have it.
 const EMPTY_ANSWERS: u32 = 10;
 /// Once such requests have gone unanswered for this long in all, the archive is asked to show the batch.
@@ -62,6 +65,8 @@ pub(crate) struct Audits {
 struct State {
     /// The question that it has yet to answer, and when it was asked.
     open: Option<(Question, Now)>,
+    /// Once it is known to have read that, by when it must have answered.
+    due_at: Option<Now>,
     /// What it last failed to produce. It is asked for that again.
     failed: Option<Sample>,
     /// Whether it was discounted for what it answered, and not for having no answer yet.
@@ -238,11 +243,14 @@ impl Audits {
 impl Audit<'_> {
     fn tick(&mut self, cx: &mut Cx) {
         let heard_at = self.claims.get(self.archive).and_then(|claimant| claimant.heard_at);
-        if let Some((question, asked_at)) = &self.state.open
-            && heard_at.is_some_and(|at| at > *asked_at + ANSWER_TIME)
+        if let Some(((question, asked_at), pinged_at)) = self.state.open.as_ref().zip(heard_at)
+            && pinged_at > *asked_at
         {
-            // If it has left our requests for the batch unanswered as well, that gets no further try.
-            self.on_reply(cx, matches!(question, Question::Batch).then_some(Reply::Missing));
+            let allowed = ANSWER_TIME + STEPS_OF_AN_ANSWER * (cx.now - pinged_at).min(LIVE_FOR);
+            if pinged_at > *self.state.due_at.get_or_insert(cx.now + allowed) {
+                // If it has left our requests for the batch unanswered as well, that gets no further try.
+                self.on_reply(cx, matches!(question, Question::Batch).then_some(Reply::Missing));
+            }
         }
         if self.state.recheck_at.is_some_and(|at| cx.now >= at) {
             self.state.recheck_at = None;
@@ -348,7 +356,15 @@ impl Audit<'_> {
 
     pub fn on_reply(&mut self, cx: &mut Cx, reply: Option<Reply>) {
         let Some((question, _)) = self.state.open.take() else { return };
+        self.state.due_at = None;
         cx.counters.audits += 1;
+        // Its copies do not count meanwhile, and a connection that ends says no more than that it is dark.
+        if reply.is_none() && follows(cx) && !self.claims.get(self.archive).is_some_and(|it| it.is_live) {
+            if let Question::Sample(sample) = question {
+                self.state.failed = Some(sample);
+            }
+            return self.recheck(cx);
+        }
         let Question::Sample(sample) = question else { return self.on_batch_reply(cx, reply) };
         if let Some(range) = reply.as_ref().and_then(|reply| sample.shown_by(cx, reply)) {
             return self.put(cx, range);

@@ -40,6 +40,8 @@ pub(crate) struct Claims {
     pub is_ours_missing: bool,
     /// The producers that we have asked all archives about, and until when their answers are waited for.
     pub asking_until: BTreeMap<MachineId, Now>,
+    /// On an archive: the last batch of each announcement, and the three that pledged it.
+    announced: foldhash::HashMap<MachineId, Vec<(BatchRef, [MachineId; 3])>>,
     /// Goes up whenever a census could come out differently.
     version: u64,
 }
@@ -95,6 +97,8 @@ pub(crate) struct Word {
 
 /// How many witnesses one sender may name for one producer's runs on one archive.
 const WITNESSES: usize = 2;
+/// How many senders' word for the same runs is kept. Two of them may be a thief's, and be removed.
+const TELLERS: usize = 3;
 
 impl Claimant {
     /// What we have been told of its runs, with their producers.
@@ -122,9 +126,10 @@ impl Claimant {
         is_news
     }
 
-    /// It has spoken for itself.
-    fn end_hearsay(&mut self) {
-        (self.before_hearsay, self.hearsay) = Default::default();
+    /// It has spoken for itself. Gives the producers to whose runs hearsay had added.
+    fn end_hearsay(&mut self) -> Vec<MachineId> {
+        self.hearsay.clear();
+        std::mem::take(&mut self.before_hearsay).into_keys().collect()
     }
 
     /// The runs of a producer that it last told us of itself.
@@ -306,22 +311,27 @@ impl Claims {
     /// An archive's own changes to its list.
     pub fn apply(&mut self, archive: MachineId, changes: Vec<ProducerRuns>, fresh: bool) {
         if let Some(holder) = self.holders.get_mut(&archive) {
-            if fresh {
-                (holder.overlaps, holder.shown) = Default::default();
-            }
-            changes.iter().for_each(|change| _ = holder.overlaps.remove(&change.producer));
             let mut told = BTreeSet::from_iter(changes.iter().map(|change| change.producer));
             if fresh {
+                holder.shown.clear();
                 told.extend(holder.pledged.producers());
                 told.extend(holder.list.producers());
             }
+            let before = Vec::from_iter(told.into_iter().map(|it| (it, holder.list.runs(it).to_vec())));
             holder.list.apply(changes, fresh);
-            for &producer in &told {
+            let mut changed = Vec::new();
+            for (producer, before) in before {
                 holder.pledged.on_told(&mut holder.list, producer);
                 self.pool.share(&mut holder.list, producer);
+                // A whole list comes with each new connection and each relayed heartbeat, and most of it is no news.
+                // What overlaps in some runs follows from those runs, and does not come with a relayed list.
+                if holder.list.runs(producer) != before {
+                    holder.overlaps.remove(&producer);
+                    changed.push(producer);
+                }
             }
-            holder.end_hearsay();
-            self.note_changed(archive, told);
+            changed.extend(holder.end_hearsay());
+            self.note_changed(archive, changed);
         }
     }
 
@@ -330,6 +340,22 @@ impl Claims {
         if let Some(holder) = self.holders.get_mut(&archive).filter(|holder| holder.is_live) {
             holder.pledged.add(&mut holder.list, now, producer, run);
             self.note_changed(archive, [producer]);
+        }
+    }
+
+    pub fn announced(&self, producer: MachineId) -> &[(BatchRef, [MachineId; 3])] {
+        self.announced.get(&producer).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn set_announced(
+        &mut self,
+        me: MachineId,
+        producer: MachineId,
+        all: Vec<(BatchRef, [MachineId; 3])>,
+    ) {
+        self.announced.insert(producer, all);
+        if !self.runs(me, producer).is_empty() {
+            self.note_changed(me, [producer]);
         }
     }
 
@@ -359,8 +385,9 @@ impl Claims {
         if !runs.is_empty() {
             let rivals = overlaps.rivals.iter().copied().filter(Band::is_possible);
             overlaps.rivals = rivals.take(Overlaps::most_rivals(runs)).collect();
-            holder.overlaps.insert(producer, overlaps);
-            self.note_changed(archive, [producer]);
+            if holder.overlaps.insert(producer, overlaps.clone()) != Some(overlaps) {
+                self.note_changed(archive, [producer]);
+            }
         }
     }
 
@@ -401,6 +428,12 @@ impl Claims {
     /// Adds another's word for a dark archive's runs to what we know. Each may have heard of a different part.
     pub fn hear_of(&mut self, archive: MachineId, word: Word, producer: MachineId, heard: &[Run]) {
         let Some(holder) = self.holders.get_mut(&archive) else { return };
+        // When many archives look dark, every other tells of thousands of producers, and nearly all of it is known.
+        let is_among = |runs: &[Run]| heard.iter().all(|run| runs.iter().any(|it| is_within(run, it)));
+        let tellers = holder.hearsay_of(producer).filter(|(_, runs)| is_among(runs)).map(|(it, _)| it.sender);
+        if is_among(holder.first_hand(producer)) || BTreeSet::from_iter(tellers).len() >= TELLERS {
+            return;
+        }
         let least = Word { witness: MachineId::from_bytes([0; 32]), ..word };
         let named = holder.hearsay.range((producer, least)..).map(|(&key, _)| key);
         let named = named.take_while(|(of, it)| (*of, it.sender) == (producer, word.sender));

@@ -172,7 +172,7 @@ impl Stranded {
 
     /// Tells a follower of so many more producers at `most`, and says how many.
     fn tell(&mut self, cx: &mut Cx, conn: ConnId, most: usize) -> usize {
-        let Some(told) = self.told.get_mut(&conn) else { return 0 };
+        let Some(told) = self.told.get_mut(&conn).filter(|_| !cx.out.is_backed_up(conn)) else { return 0 };
         let (mut news, mut count) = (BTreeMap::<_, Vec<_>>::new(), 0);
         for (&serial, &producer) in self.by_serial.range((Excluded(*told), Unbounded)).take(most) {
             for DarkRuns { archive, witness, runs } in &self.to_tell[&producer].1 {

@@ -130,7 +130,8 @@ impl Alarm {
             watch.observe(tally, now);
             let is_scarce =
                 |(it, objects): (&super::Stretch, u64)| objects > 0 && it.is_listed && it.copies < COPIES;
-            let is_contest = !tally.contested.is_empty() && tally.distinct_objects().any(is_scarce);
+            let is_contest = !tally.contested.is_empty() && tally.distinct_objects().any(is_scarce)
+                || tally.has_unseen_side == Some(true);
             // What an archive had when we first heard it may have been scarce for weeks.
             let mut first_runs = claims.iter().flat_map(|(_, holder)| holder.first_list.runs(producer));
             watch.contest_is_old =
@@ -165,7 +166,11 @@ mod tests {
             twins: 0,
         };
         watch.observe(
-            &Tally { stretches: stretches.iter().map(stretch).collect(), contested: RangeSet::new() },
+            &Tally {
+                stretches: stretches.iter().map(stretch).collect(),
+                contested: RangeSet::new(),
+                has_unseen_side: Some(false),
+            },
             Duration::from_secs(at_s),
         )
     }

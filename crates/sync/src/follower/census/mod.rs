@@ -2,7 +2,7 @@
 //!
 //! `tallies` keeps the counts that still hold, `alarm` decides when too few is news, `lost` leaves out what an operator has written off, `unlisted`
 //! remembers what was counted before it could be listed, `twins` counts an object in two batches once,
-//! `previews` finds such before they are fetched, `comparisons` tells others of a fork, and `summary` digests the whole set.
+//! `previews` finds such before they are fetched, `comparisons` tells others of a fork, `unseen` finds one whose holders are dark, and `summary` digests the whole set.
 //! A lazy laptop counts `by_runs` alone, and keeps the `last_runs` for when it has no link.
 
 mod alarm;
@@ -15,6 +15,7 @@ mod summary;
 mod tallies;
 mod twins;
 mod unlisted;
+mod unseen;
 
 use std::borrow::Cow;
 use std::cell::LazyCell;
@@ -48,6 +49,8 @@ pub(crate) struct Tally {
     pub stretches: Vec<Stretch>,
     /// Those positions below three at which three live archives claim some batch, which may be a twin of ours.
     pub contested: RangeSet<u64>,
+    /// Whether one of the stretches is an announced side of a fork that no live archive has. `None` if the index could not say.
+    pub has_unseen_side: Option<bool>,
 }
 
 #[derive(Clone)]
@@ -104,8 +107,11 @@ pub(super) fn take(
 ) -> Census {
     if is_lazy(cx.role, cx.config) {
         let snapshot = Snapshot::of(cx, claims, lost);
-        let tally =
-            |producer| Tally { stretches: snapshot.stretches_by_runs(producer), contested: RangeSet::new() };
+        let tally = |producer| Tally {
+            stretches: snapshot.stretches_by_runs(producer),
+            contested: RangeSet::new(),
+            has_unseen_side: Some(false),
+        };
         return producers.into_iter().map(|producer| (producer, tally(producer))).collect();
     }
     let tally = |producer| {
@@ -115,11 +121,18 @@ pub(super) fn take(
         }
         let snapshot = Snapshot::of(cx, claims, lost);
         let (mut listed, unlisted) = (snapshot.listed(producer), snapshot.unlisted(producer));
+        let unseen = snapshot.unseen_sides(producer).ok();
+        let has_unseen_side = unseen.as_ref().map(|sides| !sides.is_empty());
         let contested = contested(claims, producer, &listed);
         previews.credit(cx, claims, producer, &mut listed);
         twins::share_out(&mut cx.store.holdings(), producer, &mut listed);
-        let stretches: Vec<_> = listed.into_iter().map(|(_, stretch)| stretch).chain(unlisted).collect();
-        (producer, Tally { contested, stretches })
+        let stretches: Vec<_> = listed
+            .into_iter()
+            .map(|(_, stretch)| stretch)
+            .chain(unlisted)
+            .chain(unseen.into_iter().flatten())
+            .collect();
+        (producer, Tally { contested, stretches, has_unseen_side })
     };
     producers.into_iter().map(tally).collect()
 }

@@ -77,7 +77,10 @@ impl Tallies {
         for (producer, mut tally) in fresh {
             self.unsettled.remove(&producer);
             self.scarce.remove(&producer);
-            if !tally.contested.is_empty() || lists_beyond_claims(cx, claims, producer) {
+            if !tally.contested.is_empty()
+                || tally.has_unseen_side.is_none()
+                || lists_beyond_claims(cx, claims, producer)
+            {
                 self.unsettled.insert(producer);
             } else if tally.below_three().next().is_some() {
                 self.scarce.insert(producer);
