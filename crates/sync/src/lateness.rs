@@ -23,6 +23,11 @@ impl Lateness {
         self.average = (3 * self.average + late_by.min(LATEST)) / 4;
     }
 
+    /// Whether the last few ticks have been very late.
+    pub fn is_late(self) -> bool {
+        self.average > LATEST / 2
+    }
+
     /// How long to wait after a step of work that nobody is waiting for.
     pub fn rest(self) -> Duration {
         REST_PER_LATENESS * self.average.saturating_sub(ON_TIME)

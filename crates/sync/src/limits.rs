@@ -137,6 +137,8 @@ pub const PENALTY: Duration = millis(10_000);
 /// Once gateways' connections hold this much between them, no further upload is read until one ends.
 /// The process then takes about 100 MiB more, most of it holes in the heap.
 pub const INTAKE_BYTES: usize = 128 * MIB;
+/// The least that it comes to, in a large mesh or among many idle connections, while uploads are taken at all.
+pub const LEAST_INTAKE_BYTES: usize = 16 * MIB;
 /// Memory for small parcels that are still arriving. Beyond it we hang up, so [`INTAKE_BYTES`] comes first.
 pub const STAGED_BYTES: usize = INTAKE_BYTES + 2 * CUT_SHORT_BYTES;
 /// The part of that which is kept for senders that were cut off, to resume from.

@@ -201,7 +201,14 @@ impl Admin {
         self.place_runs_of(archives).await;
         let Some(mut at_risk) = count() else { return Ok(Counted::No) };
         let deadline = Instant::now() + timeout;
+        let mut asked_at = None;
         while !at_risk.is_empty() && Instant::now() < deadline {
+            // A list may be a heartbeat old, which is longer than we wait.
+            self.driver.with_engine(|engine, now| {
+                if asked_at.is_none_or(|at| now >= at + ON_THEIR_WAY) {
+                    asked_at = Some(engine.ask_for_lists(now));
+                }
+            });
             sleep(10 * LOOK).await;
             self.place_runs_of(archives).await;
             let Some(now) = count() else { break };

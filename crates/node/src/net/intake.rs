@@ -10,14 +10,12 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use blindmesh_sync::limits::INTAKE_BYTES;
+use blindmesh_sync::limits::{INTAKE_BYTES, LEAST_INTAKE_BYTES};
 use tokio::sync::{Mutex, Notify};
 use tokio::time::{Interval, MissedTickBehavior, interval};
 
 /// What a connection takes by being open: its task, its keys, and the engine's state for it.
 const OPEN_BYTES: usize = 14 << 10;
-/// Idle connections never give their part back, so this much is kept for uploads whatever their number.
-const LEAST_UPLOAD_BYTES: usize = 16 << 20;
 /// A connection may always hold this much, so that a greeting or a knock never queues.
 const SMALL_TALK_BYTES: usize = 2 << 10;
 /// What a connection is taken to hold once it has begun, until we know what it brings.
@@ -28,6 +26,8 @@ const REMIND_EVERY: Duration = Duration::from_millis(500);
 /// The budget.
 #[derive(Default)]
 pub struct Intake {
+    /// What the engine has taken off [`INTAKE_BYTES`].
+    withheld_bytes: AtomicUsize,
     connections: AtomicUsize,
     held_bytes: AtomicUsize,
     /// Whoever holds this is next.
@@ -62,9 +62,18 @@ impl Intake {
         Share { intake: self.clone(), held_bytes: 0, wait: None }
     }
 
+    pub fn set_budget(&self, bytes: usize) {
+        let withheld_bytes = INTAKE_BYTES.saturating_sub(bytes);
+        if self.withheld_bytes.swap(withheld_bytes, Relaxed) > withheld_bytes {
+            self.has_freed.notify_one();
+        }
+    }
+
     fn has_room(&self) -> bool {
-        let budget = INTAKE_BYTES.saturating_sub(self.connections.load(Relaxed) * OPEN_BYTES);
-        self.held_bytes.load(Relaxed) < budget.max(LEAST_UPLOAD_BYTES)
+        let budget = INTAKE_BYTES - self.withheld_bytes.load(Relaxed);
+        let left = budget.saturating_sub(self.connections.load(Relaxed) * OPEN_BYTES);
+        // Idle connections never give their part back, so some is kept for uploads whatever their number.
+        self.held_bytes.load(Relaxed) < left.max(budget.min(LEAST_INTAKE_BYTES))
     }
 
     fn free(&self, bytes: usize) {
@@ -140,6 +149,19 @@ mod tests {
 
     fn may_upload(share: &mut Share) -> bool {
         share.poll_allowance(&mut Context::from_waker(Waker::noop())) == Poll::Ready(usize::MAX)
+    }
+
+    #[tokio::test]
+    async fn with_no_budget_small_talk_goes_on_and_an_upload_waits_until_there_is_one() {
+        let intake = Arc::new(Intake::default());
+        let mut share = intake.share();
+        intake.set_budget(0);
+        let allowance = share.poll_allowance(&mut Context::from_waker(Waker::noop()));
+        assert_eq!(allowance, Poll::Ready(SMALL_TALK_BYTES));
+        share.hold(SMALL_TALK_BYTES, 0);
+        assert!(!may_upload(&mut share));
+        intake.set_budget(LEAST_INTAKE_BYTES);
+        assert!(may_upload(&mut share));
     }
 
     #[tokio::test]

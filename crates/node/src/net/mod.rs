@@ -73,7 +73,7 @@ pub struct Network {
     proxy: Option<String>,
     resolver: Resolver,
     pub meter: Arc<Meter>,
-    intake: Arc<Intake>,
+    pub intake: Arc<Intake>,
     segments: Arc<Segments>,
     /// Archives whose last dial failed. Only the first failure in a row is worth a line in the log.
     unreachable: Mutex<BTreeSet<MachineId>>,

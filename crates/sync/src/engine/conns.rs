@@ -239,6 +239,11 @@ impl Engine {
         })
     }
 
+    /// The memory that gateways' connections may hold between them, before no further upload is to be read. It changes only in a tick.
+    pub fn intake_bytes(&self) -> usize {
+        self.intake_bytes
+    }
+
     /// The memory that a connection's unfinished parcels take.
     pub fn staged_bytes(&self, conn: ConnId) -> usize {
         self.transfer.staged_bytes(conn)

@@ -5,12 +5,14 @@
 //! - `relay` follows each batch until it has three receipts, and `partners` asks the other archives. `late` gives up on them,
 //!   and `laggards` on connections that crawl.
 //! - `placement` chooses those, by the `bookings` of their lines. One may be asked to `collect` the batch from the other.
-//! - `crowding` slows or moves gateways that bring more than our line passes on.
+//! - `crowding` slows or moves gateways that bring more than our line passes on, and `admission` has them wait.
+//! - `spreading` sends further copies that should not wait for the end of a storm.
 //! - `receipts` signs ours, once the batch is durable, and `reread` checks first what we held already.
 //!   If the batch has deltas, `bases` reads back what they rest on.
 //! - `lookout` tells a gateway when the other of its two archives falls silent.
 //! - `stamps` remembers when, for cut-offs, and `arrivals` does for readers.
 
+mod admission;
 mod arrivals;
 mod bases;
 mod bookings;
@@ -26,6 +28,7 @@ mod placement;
 mod receipts;
 mod relay;
 mod reread;
+mod spreading;
 mod stamps;
 #[cfg(test)]
 mod tests;
@@ -77,6 +80,7 @@ pub(crate) struct Holder {
     visits: Visits,
     unsigned: Unsigned,
     rereads: Rereads,
+    spreading: spreading::Spreading,
     stamps: Stamps,
     lookout: lookout::Lookout,
     pub arrivals: arrivals::Arrivals,
@@ -131,6 +135,11 @@ impl Holder {
         if let Some(open) = cx.conns.get(conn).filter(|_| cx.is_writer(gateway)) {
             self.senders.insert(gateway, open.peer);
         }
+    }
+
+    /// Says whether first copies are keeping archives from fetching further ones, as they are keeping us.
+    pub fn set_upload_arriving(&mut self, is_arriving: bool) {
+        self.spreading.is_upload_arriving = is_arriving;
     }
 
     /// Whether a batch is on its way to three receipts.

@@ -118,24 +118,30 @@ impl<'a, 'b> Placement<'a, 'b> {
         // One that has fetched it meanwhile can sign at once, where a push may have minutes to go.
         let planned = self.holders.len() + usize::from(self.relay.awaits_carrier());
         let may_send = self.relay.is_held() && planned < COPIES;
-        let best_of = |is_meant: &dyn Fn(MachineId) -> bool| {
-            let meant = self.cx.conns.archives().filter(|it| is_meant(it.1.peer) && self.is_candidate(it));
-            let usable =
-                meant.filter(|(_, open)| may_send || self.has_it(open) && !self.spans_no_sites(open));
-            usable.map(|(conn, open)| (self.rank(conn, open, self.cost_of_receiving(conn)), conn)).min()
-        };
-        // With shares, a few archives in a hundred keep the producer or have the batch. As a rule one of those wins.
-        let keepers = self.cx.shares.keepers(self.relay.batch.producer);
-        let favourite = best_of(&|archive| keepers.contains(archive) || self.claimers().contains(&archive));
-        let favourite = favourite.filter(|(rank, _)| rank.fitness < Fitness::BEST_STAND_IN);
-        let (rank, conn) = favourite.or_else(|| best_of(&|_| true))?;
+        let is_usable = |open: &Conn| may_send || self.has_it(open) && !self.spans_no_sites(open);
+        let (rank, conn) = self.best(is_usable, |conn| self.cost_of_receiving(conn))?;
         Some((conn, !rank.fitness.lacks_it))
     }
 
     /// Whether some archive is as fit as this one, and does not lag.
     pub fn has_better_than(&self, laggard: ConnId) -> bool {
-        let best = self.candidates().map(|(conn, open)| (self.rank(conn, open, 0.0), conn)).min();
-        best.is_some_and(|(rank, conn)| conn != laggard && !rank.is_lagging)
+        self.best(|_| true, |_| 0.0).is_some_and(|(rank, conn)| conn != laggard && !rank.is_lagging)
+    }
+
+    fn best(
+        &self,
+        is_usable: impl Fn(&Conn) -> bool,
+        cost: impl Fn(ConnId) -> f64,
+    ) -> Option<(Rank, ConnId)> {
+        let best_of = |is_meant: &dyn Fn(MachineId) -> bool| {
+            let meant = self.cx.conns.archives().filter(|it| is_meant(it.1.peer) && self.is_candidate(it));
+            let usable = meant.filter(|(_, open)| is_usable(open));
+            usable.map(|(conn, open)| (self.rank(conn, open, cost(conn)), conn)).min()
+        };
+        // With shares, a few archives in a hundred keep the producer or have the batch. As a rule one of those wins.
+        let keepers = self.cx.shares.keepers(self.relay.batch.producer);
+        let favourite = best_of(&|archive| keepers.contains(archive) || self.claimers().contains(&archive));
+        favourite.filter(|(rank, _)| rank.fitness < Fitness::BEST_STAND_IN).or_else(|| best_of(&|_| true))
     }
 
     /// The partner that should be sent the only copy that we send, if any should.

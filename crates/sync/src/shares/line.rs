@@ -7,8 +7,8 @@ use crate::limits::COPIES;
 
 /// Archives in the order in which they take copies.
 ///
-/// A site gets at most a third of the places, and three places are kept for seasoned archives. One that would break
-/// either limit waits until no other is left.
+/// A site gets at most a third of the places, rounded up. Three places are kept for different sites, and three for seasoned
+/// archives. One that would break a limit waits until no other is left.
 pub(crate) struct Line<'a> {
     copies: usize,
     /// The best first.
@@ -32,11 +32,13 @@ impl<'a> Line<'a> {
     }
 
     /// By how much an archive would break each limit, the weightier first.
-    fn excess(&self, archive: &Archive) -> (bool, usize) {
+    fn excess(&self, archive: &Archive) -> (bool, usize, bool) {
         let at_its_site = archive.site.as_deref().and_then(|site| self.places_by_site.get(site));
+        let second_places = self.places_by_site.values().sum::<usize>() - self.places_by_site.len();
         (
             !archive.is_seasoned && self.unseasoned_places + COPIES >= self.copies,
             at_its_site.map_or(0, |places| (places + 1).saturating_sub(self.copies.div_ceil(3))),
+            at_its_site.is_some() && second_places + COPIES >= self.copies,
         )
     }
 

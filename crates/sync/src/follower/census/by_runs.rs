@@ -245,7 +245,8 @@ impl Snapshot<'_> {
     }
 
     /// How many of the objects that are known and not listed lie behind these tips, and how many do not.
-    /// It goes by their positions. The second side of a fork is trusted only if every run there ends in such a tip.
+    /// It goes by their positions. The second side of a fork is trusted if an archive has two runs there that end in such tips,
+    /// or if every run there does. Whoever has only a piece of the log has a run that ends elsewhere.
     pub fn split_unlisted(&self, producer: MachineId, tips: &[Tip]) -> (u64, u64) {
         let mut known = self.known(producer);
         known.extend(Layers::flat(&self.last_runs(producer)).bands());
@@ -255,8 +256,13 @@ impl Snapshot<'_> {
         let untrusted =
             self.claims.believed_runs(producer).filter(|run| tips.iter().all(|tip| tip.id != run.tip));
         let untrusted = RangeSet::from_iter(untrusted.map(Run::positions));
-        let mut suspect = Layers::default();
-        for band in unlisted.bands() {
+        let (mut suspect, mut shown) = (Layers::default(), Layers::default());
+        for (_, holder) in self.claims.claimers_of(producer).filter(|(_, it)| !it.is_discounted) {
+            let runs = holder.list.runs(producer).iter().copied();
+            let trusted = Vec::from_iter(runs.filter(|run| tips.iter().any(|tip| tip.id == run.tip)));
+            shown.extend(Layers::at_most(&trusted).bands().filter(|band| band.layer() > 0));
+        }
+        for band in unlisted.without(&shown).bands() {
             if band.layer() > 0 && untrusted.overlaps(&band.positions()) {
                 suspect.extend([band]);
             } else {
