@@ -1,5 +1,7 @@
 //! The follower alone: what it asks for, of whom, and what it tells.
 
+mod overload;
+
 use std::sync::Arc;
 use std::time::Duration;
 

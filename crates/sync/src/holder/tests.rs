@@ -1,3 +1,4 @@
+mod overload;
 mod placing;
 
 use blindmesh_store::Run;

@@ -142,3 +142,15 @@ fn in_a_national_mesh_a_dark_third_leaves_next_to_nothing_unreadable_and_a_dark_
     println!("{percent:.3}% of the producers have all their keepers in a third that is dark");
     assert!(percent < 0.15);
 }
+
+#[test]
+fn four_copies_are_kept_at_three_sites_if_there_are_three_and_evenly_at_two() {
+    for (sites, most) in [(3, 2), (2, 2)] {
+        for keepers in all_keepers(&shares(4, 9, |n, it| it.site = Some(format!("site-{}", n % sites)))) {
+            assert!(
+                (0..sites).all(|site| (1..=most).contains(&places(&keepers, |n| n % sites == site))),
+                "{keepers:?}"
+            );
+        }
+    }
+}

@@ -71,3 +71,30 @@ fn a_holder_of_the_shorter_side_of_a_fork_does_not_count_the_longer_as_copies() 
     }
     Ok(())
 }
+
+#[test]
+fn a_side_of_a_fork_that_only_dark_archives_have_is_below_three_though_live_ones_have_its_positions()
+-> Outcome {
+    let mut mesh = Mesh::of(3, 9, 1)?;
+    let gateway = mesh.gateways.start;
+    let first = mesh.write()?[0];
+    let keepers = some(&mesh.holders()[&first], 3);
+    mesh.world.take_image(gateway);
+    (0..3).try_for_each(|_| mesh.write().map(drop))?;
+    mesh.stop(&keepers)?;
+    mesh.world.replace_disk(gateway)?;
+    mesh.inform_gateways()?;
+    let new = mesh.write()?[0];
+    let stand_ins = some(&mesh.holders()[&new], 9);
+    mesh.world.stop(gateway, false)?;
+    mesh.stop(&stand_ins)?;
+    keepers.iter().for_each(|&archive| mesh.world.start(archive));
+    mesh.world.run_for(MINUTE)?;
+    assert!(mesh.alerts(keepers[0]).contains_key("below_three"));
+    assert!(mesh.alerts(ADMIN).contains_key("archive_below_three"));
+
+    stand_ins.iter().for_each(|&archive| mesh.world.start(archive));
+    mesh.world.run_for(MINUTE)?;
+    assert_eq!((mesh.alerts(keepers[0]), mesh.alerts(ADMIN)), Default::default());
+    Ok(())
+}
