@@ -265,7 +265,7 @@ The bug that is left here is [T19](bugs/T19-exceptions-to-the-25-syncs.md). See 
 - Sending the newest objects first costs processor time: a backlog that is planned before the link's rate is known goes in batches of 64 KiB.
   With 962 gateways on 8 cores, the p99 wait is about 1.6 times the first release's.
 - When a partition heals after a removal, every machine stores the roster again. Where hundreds share one disk, as in the lab, live writes wait up to a second.
-- While uploads are arriving at an archive, its fourth copies can fall 20 s behind, and its repairs begin after 6 s and not 1. While any archive says that it is crowded, those times are two minutes and 15 s. An object then has just three copies for that long. In a longer storm, further
+- While uploads are arriving at an archive, its fourth copies can fall 20 s behind, and its repairs begin after 6 s and not 1. While any archive says that it is crowded, those times are two minutes and 15 s. An object then has just three copies for that long, unless it is a small write, which [is sent on](bugs/find1-three-copies-on-neighbours-that-go-dark.md). In a longer storm, further
   copies then share its line with the first three. On a machine that is short of processors, an analyst's catalog can fall as far behind.
 - `ls` of many names takes three times as long as in the first release: 0.7 s for 50,000.
 - Four or more archives that are all refilling may send each other a few megabytes of padding.

@@ -1,15 +1,13 @@
 # keel5: four copies are kept at two sites of three
 
-**Who found it.** The model tester `keel`, on the unchanged programs of `2e17df333`.
+**Who found it.** The model tester `keel`, at `2e17df333`.
 
-**How it showed.** For about one station in seven, all copies are at two sites, and the third site has none.
+**How it showed.** With `copies 4` and nine healthy archives at three sites, about one station in seven had no copy at the third site (Q244).
 
-**What it takes.** `copies 4`, with nine healthy archives at three sites.
+**Cause.** A site could have a third of the places, rounded up. Of four that is two, which allows two and two.
 
-**What it breaks.** Q244.
+**Fix.** Three places are kept for different sites, as three are for seasoned archives (`shares/line.rs`). No other number of copies allowed two sites, so the keepers of other meshes stay as they are.
 
-**Cause, from reading that commit.** crates/sync/src/shares/line.rs:39 rounds a third up, which allows two and two. crates/sync/src/holder/placement.rs:76 ranks a keeper above another site.
+**Cost.** In a mesh with `copies 4`, the stations that were at two sites get one new keeper at the upgrade. It takes their new data. Their history has its four copies, and stays where it is.
 
-**A fix to try.** Give the first three places to different sites.
-
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Tests.** `testing/known/settled/keel5_four_copies_are_kept_at_two_sites_of_three.py`, and `four_copies_are_kept_at_three_sites_if_there_are_three_and_evenly_at_two` in `shares/tests.rs`.

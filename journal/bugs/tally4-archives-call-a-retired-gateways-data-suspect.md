@@ -1,15 +1,17 @@
-# tally4: archives call a retired gateways data suspect
+# tally4: archives call a retired gateway's data suspect
 
-**Who found it.** The model tester `tally`, on the unchanged programs of `2e17df333`.
+**Who found it.** The model tester `tally`, at `2e17df333`.
 
-**How it showed.** Archives count 20 trusted objects as `suspect` for good, and others count none. In the load they counted 0, 4, 11, 223 and 236.
+**How it showed.** With shares, a gateway whose log had a fork was closed and retired while an archive with a piece of that log was off. Archives then counted 20 trusted objects as `suspect` for good (P82).
 
-**What it takes.** Shares and a fork. The gateway is closed and retired while an archive with a piece of its log is off.
+**Cause.** An archive that lacks the batches counted a fork's second side as suspect if *any* run over those positions ended in a tip that the removal had not named. A piece of the log ends in such a tip.
 
-**What it breaks.** P82.
+**Fix.** A second side is also trusted where one archive has two runs that both end in named tips.
 
-**Cause, from reading that commit.** `follower/census/by_runs.rs:260` takes a fork's second side for suspect if any run there ends in a tip that the removal did not name.
+**What lost.** Passing over every run that lies within a trusted one's positions. A thief's fork lies there too.
 
-**A fix to try.** Pass over runs that lie within a trusted one.
+**What it leaves.** If no archive has both sides whole, the old rule decides. That counts too many as suspect, and a listing is right in any case.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** None.
+
+**Test.** `testing/known/settled/tally4_archives_call_a_retired_gateways_data_suspect.py`, and `a_piece_of_a_retired_gateways_log_does_not_make_a_trusted_fork_suspect` in `follower/tests.rs`.

@@ -1,15 +1,13 @@
 # tally8: a dead archive cannot be removed while writes go on
 
-**Who found it.** The model tester `tally`, on the unchanged programs of `2e17df333`.
+**Who found it.** The model tester `tally`, at `2e17df333`.
 
-**How it showed.** `remove` of a dead archive is refused, up to six times of six: "N objects would be left with fewer than three live copies … or add --force". Each write had three receipts within 0.3 s.
+**How it showed.** With shares, archives that only dial and 32 gateways that write, `remove` of a dead archive was refused up to six times of six, and advised `--force` (P76). Each write had had three receipts within 0.3 s.
 
-**What it takes.** Shares, archives that only dial, and 32 gateways that write.
+**Cause.** The laptop gave its count 5 s to come right, and heard the lists of archives that only dial every 8 s.
 
-**What it breaks.** P76, P15.
+**Fix.** While any object seems at risk, it asks every archive for its list each second, through another if need be (`node/admin/copies.rs`).
 
-**Cause, from reading that commit.** `crates/node/src/admin/copies.rs:203` waits 5 s for the count to come right. Lists of archives that only dial come every 8 s (`follower/probe.rs:210`).
+**Cost.** Up to five more heartbeats from each archive, for a removal that would otherwise be refused.
 
-**A fix to try.** Probe those afresh before each count.
-
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Test.** `testing/known/settled/tally8_a_dead_archive_cannot_be_removed_while_writes_go_on.py`.

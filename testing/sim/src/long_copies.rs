@@ -89,3 +89,31 @@ fn an_archive_that_is_slow_to_send_sends_a_large_object_to_each_once() -> Result
 fn archives_that_are_all_slow_to_send_each_get_a_large_object_once() -> Result<(), Violation> {
     assert_copied_once(5, || Line::new(60, FAST, 2 * SLOW), || Line::new(60, FAST, SLOW))
 }
+
+#[test]
+fn an_archive_leaves_a_source_that_has_become_slow_and_resumes_at_a_fast_one() -> Result<(), Violation> {
+    let (late, slow, gateway) = (1, 2, 6);
+    let mut world = World::of(Cast { analysts: 1, archives: 5, gateways: 1 }, Rng::with_seed(1), false);
+    for n in 0..world.machines.len() {
+        let machine = &mut world.machines[n];
+        (machine.config, machine.line) = (Config::for_role(machine.role), fast());
+        world.stop(n, false)?;
+    }
+    (2..=gateway).for_each(|n| world.start(n));
+    let plaintexts = [vec![0; OBJECT_BYTES]];
+    let saved = world.machines[gateway].save(&plaintexts, &mut world.dice).expect("the disk is sound");
+    world.ledger.save(saved[0], gateway, &plaintexts[0], world.now);
+    world.nudge(gateway)?;
+    world.run_for(90 * SECOND)?;
+
+    world.machines[slow].line = Line::new(30, FAST, 16_000);
+    world.network.severed.extend((slow + 1..gateway).map(|other| (late, other)));
+    world.start(late);
+    world.run_for(40 * SECOND)?;
+    let begun_bytes = world.machines[late].line.down.carried_bytes;
+    assert!(begun_bytes > 200_000, "the fetch has not begun");
+    world.network.severed.clear();
+    world.run_for(40 * SECOND)?;
+    assert_eq!(world.call((late, world.machines[late].life), Engine::status).objects.held, 1);
+    Ok(())
+}

@@ -20,6 +20,8 @@ pub(super) struct Rounds {
     next_stranded: Now,
     next_census: Now,
     next_remembering: Now,
+    /// As the last turn left it. So whoever keeps asking for `status` can slow the chores down, but not stop them.
+    rests_until: Now,
     /// Housekeeping has come round since the chores last had a turn.
     is_turn_owed: bool,
     /// The producers that the present census has yet to count.
@@ -56,7 +58,7 @@ impl Follower {
 
     /// Gives each chore that is due one slice, unless they are resting.
     pub(super) fn go_on_with_chores(&mut self, cx: &mut Cx) {
-        if self.are_chores_waiting() && cx.is_due(cx.out.chores.rests_until()) {
+        if self.are_chores_waiting() && cx.is_due(self.rounds.rests_until) {
             self.rounds.is_turn_owed = false;
             Chores::run(cx, |cx, slice| {
                 self.review_share(cx, slice);
@@ -67,6 +69,7 @@ impl Follower {
                     self.summarise(cx, slice);
                 }
             });
+            self.rounds.rests_until = cx.out.chores.rests_until();
             self.wake_for_chores(cx);
         }
     }
@@ -158,7 +161,7 @@ impl Follower {
 
     fn wake_for_chores(&self, cx: &mut Cx) {
         if self.are_chores_waiting() {
-            cx.wake_by(cx.out.chores.rests_until());
+            cx.wake_by(self.rounds.rests_until.max(cx.now));
         }
     }
 

@@ -48,6 +48,10 @@ impl Arrivals for Idle {
         false
     }
 
+    fn awaited_bytes(&self, _: ConnId, _: MachineId) -> u64 {
+        0
+    }
+
     fn is_finishing_for(&self, _: MachineId) -> bool {
         self.is_hashing
     }
@@ -80,6 +84,10 @@ impl Arrivals for Endless {
         (conn, lane) == (self.conn, Lane::Bulk)
     }
 
+    fn awaited_bytes(&self, _: ConnId, _: MachineId) -> u64 {
+        0
+    }
+
     fn is_finishing_for(&self, _: MachineId) -> bool {
         false
     }
@@ -103,6 +111,10 @@ impl Arrivals for Vec<Endless> {
 
     fn is_receiving_large(&self, conn: ConnId, lane: Lane) -> bool {
         self.iter().any(|parcel| parcel.is_receiving_large(conn, lane))
+    }
+
+    fn awaited_bytes(&self, _: ConnId, _: MachineId) -> u64 {
+        0
     }
 
     fn is_finishing_for(&self, _: MachineId) -> bool {
@@ -1091,6 +1103,10 @@ impl Arrivals for Small {
         false
     }
 
+    fn awaited_bytes(&self, _: ConnId, _: MachineId) -> u64 {
+        0
+    }
+
     fn is_finishing_for(&self, _: MachineId) -> bool {
         false
     }
@@ -1526,4 +1542,52 @@ fn runs_that_no_two_archives_have_alike_are_remembered_after_shares_have_ended()
     let snapshot =
         scene.follower.snapshot(Role::Analyst, &scene.kit.config, &scene.kit.roster, &scene.kit.store);
     assert!(snapshot.last_runs(id(GATEWAYS[0])).contains(&runs(10)[0]));
+}
+
+#[test]
+fn an_object_at_two_positions_counts_once_though_only_two_archives_are_in_reach() {
+    let producer = id(GATEWAYS[0]);
+    let counted = |Scene { kit, follower, .. }: &mut Scene| {
+        follower.take_census(&mut kit.cx()).0[&producer]
+            .distinct_objects()
+            .map(|(_, objects)| objects)
+            .sum::<u64>()
+    };
+    let (mut archive, sample) = (Scene::new(), Sample::new(GATEWAYS[0], 0, 10));
+    sample.put(&mut archive.kit.store);
+    sample.moved(GATEWAYS[0], 1, Some(sample.batch.id())).put(&mut archive.kit.store);
+    let held = archive.kit.store.runs(Shelf::Held, producer).to_vec();
+    let overlaps =
+        super::announce::overlaps_of(&archive.kit.cx(), producer).expect("the index knows of the twin");
+    archive.follower.on_committed(
+        &mut archive.kit.cx(),
+        &|_| Default::default(),
+        vec![(producer, held.clone())],
+    );
+    claim_runs(&mut archive, 0, producer, held.clone());
+    assert_eq!(counted(&mut archive), 1);
+
+    let mut laptop = Scene::of(ADMIN);
+    for peer in 0..2 {
+        claim_runs(&mut laptop, peer, producer, held.clone());
+        laptop.follower.on_overlaps(id(ARCHIVES[1 + peer]), vec![(producer, overlaps.clone())]);
+    }
+    assert_eq!(counted(&mut laptop), 1);
+}
+
+#[test]
+fn a_piece_of_a_retired_gateways_log_does_not_make_a_trusted_fork_suspect() {
+    let (mut scene, producer) = (Scene::of(ADMIN), id(GATEWAYS[0]));
+    let sides = [runs(20), runs(30)].concat();
+    claim_runs(&mut scene, 0, producer, sides.clone());
+    let rivals = vec![blindmesh_store::Band::new(1..20, 1)];
+    scene
+        .follower
+        .on_overlaps(id(ARCHIVES[1]), vec![(producer, crate::wire::Overlaps { rivals, repeated: 0 })]);
+    claim_runs(&mut scene, 1, producer, vec![Run { start: 5, ..runs(10)[0] }]);
+    let tips = Vec::from_iter(sides.iter().map(|run| Tip { start: run.start, end: run.end, id: run.tip }));
+    let snapshot =
+        scene.follower.snapshot(Role::Analyst, &scene.kit.config, &scene.kit.roster, &scene.kit.store);
+    assert_eq!(snapshot.split_unlisted(producer, &tips), (49, 0));
+    assert_eq!(snapshot.split_unlisted(producer, &tips[1..]), (30, 19));
 }

@@ -368,6 +368,15 @@ impl crate::follower::Arrivals for Transfer {
         self.is_receiving_large(conn, lane)
     }
 
+    fn awaited_bytes(&self, conn: ConnId, producer: MachineId) -> u64 {
+        match self.staged(conn, Lane::Bulk).filter(|it| it.producer == producer) {
+            Some(&Staged { contents: Contents::Large { size, .. }, offset, .. }) => {
+                size.saturating_sub(offset)
+            }
+            _ => 0,
+        }
+    }
+
     fn is_finishing_for(&self, producer: MachineId) -> bool {
         self.is_finishing_for(producer)
     }

@@ -89,6 +89,8 @@ fn a_side_of_a_fork_that_only_dark_archives_have_is_below_three_though_live_ones
     mesh.world.stop(gateway, false)?;
     mesh.stop(&stand_ins)?;
     keepers.iter().for_each(|&archive| mesh.world.start(archive));
+    // An archive tells of its faults along with its room.
+    mesh.world.drive(mesh.world.process(keepers[0]).unwrap(), |engine, now| engine.set_room(now, 1 << 40))?;
     mesh.world.run_for(MINUTE)?;
     assert!(mesh.alerts(keepers[0]).contains_key("below_three"));
     assert!(mesh.alerts(ADMIN).contains_key("archive_below_three"));

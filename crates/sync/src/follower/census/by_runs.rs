@@ -11,6 +11,7 @@ use blindmesh_seal::{LOSS_LOG, MachineId};
 use blindmesh_store::{Band, Layers, Run, Shelf};
 use rangemap::{RangeMap, RangeSet};
 
+use super::twins::take_off_the_safest;
 use super::{Snapshot, Stretch};
 use crate::follower::Claimant;
 use crate::follower::need::depths;
@@ -182,15 +183,16 @@ impl Snapshot<'_> {
         self.stretches_of(producer, &self.known(producer).without(&listed), repeated)
     }
 
-    fn stretches_of(&self, producer: MachineId, objects: &Layers, mut repeated: u64) -> Vec<Stretch> {
+    fn stretches_of(&self, producer: MachineId, objects: &Layers, repeated: u64) -> Vec<Stretch> {
         let stretch = |(positions, copies): (Range<u64>, usize)| {
-            // Taken off a scarce stretch, a twin could hide a loss.
-            let twins = if copies >= COPIES { repeated.min(objects_at(&positions)) } else { 0 };
-            repeated -= twins;
             let accounts = positions.end - positions.start - objects_at(&positions);
-            Stretch { positions, copies, is_listed: false, twins: twins + accounts }
+            Stretch { positions, copies, is_listed: false, twins: accounts }
         };
-        self.copies_of(producer, objects, |_| true).into_iter().map(stretch).collect()
+        let mut stretches =
+            Vec::from_iter(self.copies_of(producer, objects, |_| true).into_iter().map(stretch));
+        // They are live archives' word, so they take nothing off what no live archive has.
+        take_off_the_safest(stretches.iter_mut().filter(|it| it.copies > 0), repeated);
+        stretches
     }
 
     /// What [`resting_on`](Self::resting_on) gives for one producer.

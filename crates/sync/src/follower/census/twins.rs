@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use blindmesh_seal::{MachineId, ObjectId};
+use blindmesh_seal::{LOSS_LOG, MachineId, ObjectId};
 use blindmesh_store::{Holdings, Run, Shelf};
 
 use super::Stretch;
@@ -16,7 +16,7 @@ pub(super) const BATCHES: usize = 64;
 /// Shares out a producer's twins among the stretches of its runs, leaving the safest first.
 ///
 /// Among safe stretches it hardly matters which has them. Below three it does, since a twin taken
-/// off the wrong stretch would hide a loss, so there the ids are compared.
+/// off the wrong stretch would hide a loss, so there the ids are compared. That finds none that stands at another position.
 pub(super) fn share_out(store: &mut Holdings, producer: MachineId, listed: &mut [(Run, Stretch)]) {
     let positions: u64 = listed.iter().map(|(_, stretch)| stretch.len()).sum();
     let mut twins = positions.saturating_sub(store.objects(Shelf::Listed, producer));
@@ -30,6 +30,20 @@ pub(super) fn share_out(store: &mut Holdings, producer: MachineId, listed: &mut 
             _ => twins.min(shared_objects(store, producer, run, stretch, safer, &mut batches)),
         };
         twins -= stretch.twins;
+    }
+    take_off_the_safest(listed.iter_mut().map(|(_, stretch)| stretch), twins);
+}
+
+/// For twins whose places are not known. Each such object then counts once, and with its fewer copies.
+pub(super) fn take_off_the_safest<'a>(stretches: impl Iterator<Item = &'a mut Stretch>, mut twins: u64) {
+    if twins == 0 {
+        return;
+    }
+    let mut stretches = Vec::from_iter(stretches.filter(|it| it.positions.start < LOSS_LOG));
+    stretches.sort_by_key(|stretch| std::cmp::Reverse(stretch.copies));
+    for stretch in stretches {
+        let taken = twins.min(stretch.len() - stretch.twins);
+        (stretch.twins, twins) = (stretch.twins + taken, twins - taken);
     }
 }
 

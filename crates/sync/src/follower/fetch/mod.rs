@@ -107,6 +107,8 @@ struct Pending {
     is_hashing: bool,
     /// How many requests took too long.
     withdrawals: u32,
+    /// How many sources have been left for being slow, since one last brought anything whole.
+    moves: u32,
     /// The position that an archive last failed to serve.
     unserved_at: Option<u64>,
     /// The positions of large objects that were already coming by another way, and until when they go last.
@@ -167,6 +169,7 @@ impl Fetcher {
             stride: None,
             is_hashing: false,
             withdrawals: 0,
+            moves: 0,
             unserved_at: None,
             coming: BTreeMap::new(),
         })

@@ -6,6 +6,9 @@
 //! A large object cannot be checked before its end, so its answer can be neither blamed nor believed. It is left
 //! to go on, and once it is *overdue* another archive is asked beside it. If that one *crawls* too, it is withdrawn, and
 //! the archives take turns. So no number of them can stop a repair, and a thin line of our own is split only in two.
+//!
+//! Before that, an archive leaves a source that would take minutes, and resumes at another. If the next two are as slow, the
+//! slowness is taken to be our own.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -30,6 +33,9 @@ const LEAST_REQUEST_BYTES: u64 = 1 << 10;
 const LONGEST_WAIT: Duration = Duration::from_secs(90);
 /// How often the time allowed for a producer's answers can be doubled.
 const DOUBLINGS: u32 = 5;
+/// A large object that would take longer than this to end is worth what is in flight, to try another source.
+const WORTH_A_MOVE: Duration = Duration::from_secs(60);
+const MOVES: u32 = 2;
 /// An answer that is slower than this would crawl even if it had our line to itself.
 const SHARED_BYTES_PER_S: f64 = LEAST_BYTES_PER_S / 4.0;
 /// Small batches earn time as if they came at one part in this many of our line's rate, and at no less than this.
@@ -180,7 +186,8 @@ impl Fetcher {
     }
 
     fn note_gain(&mut self, now: Now, producer: MachineId, stride: Option<u64>) {
-        self.pending(producer, now).stride = stride;
+        let pending = self.pending(producer, now);
+        (pending.stride, pending.moves) = (stride, 0);
         // With few producers to share the link, there is no need to wait for the next ranking.
         if self.ranked.is_empty() && self.pending.len() <= WANTS {
             self.ranked.push(producer);
@@ -232,6 +239,39 @@ impl Fetcher {
                 );
             }
         }
+    }
+
+    pub(super) fn leave_slow_sources(&mut self, cx: &mut Cx, view: &View) {
+        let slow =
+            self.open.iter().filter(|&(&(producer, _), it)| self.is_worth_leaving(cx, view, producer, it));
+        for key @ (producer, number) in Vec::from_iter(slow.map(|(&key, _)| key)) {
+            let Some(Request { conn, positions, .. }) = self.open.remove(&key) else { continue };
+            cx.send(conn, &Message::Withdraw(number));
+            cx.tell(News::Withdrawn { conn, producer, positions });
+            let pending = self.pending(producer, cx.now);
+            pending.overdue_at.extend(cx.conns.get(conn).map(|open| (open.peer, cx.now)));
+            pending.moves += 1;
+            self.ranked.push(producer);
+        }
+    }
+
+    fn is_worth_leaving(&self, cx: &Cx, view: &View, producer: MachineId, request: &Request) -> bool {
+        if cx.role != Role::Archive || request.is_of_radio || cx.now < request.asked_at + WANT_TIMEOUT {
+            return false;
+        }
+        let Some(pending) = self.pending.get(&producer).filter(|it| it.moves < MOVES) else { return false };
+        let needed_bytes_per_s =
+            view.arrivals.awaited_bytes(request.conn, producer) as f64 / WORTH_A_MOVE.as_secs_f64();
+        let ours = Ours::of(cx, producer);
+        let is_untried = |(archive, runs): (MachineId, &[Run])| {
+            let conn =
+                cx.conns.to_archive(archive).filter(|&it| it != request.conn && view.is_prompt(cx, it));
+            conn.and_then(|it| cx.conns.get(it)).is_some_and(|open| !open.is_thin)
+                && !pending.overdue_at.contains_key(&archive)
+                && ours.gaps(runs).overlaps(&request.positions)
+        };
+        is_slower_than(needed_bytes_per_s, cx, view, request)
+            && view.claims.live_runs(producer).any(is_untried)
     }
 
     /// Only one source may crawl for each producer, since on a thin line of our own every further answer would be

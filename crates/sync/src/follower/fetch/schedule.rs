@@ -27,6 +27,7 @@ impl Fetcher {
         }
         self.withdraw_stale_requests(cx, view);
         self.withdraw_late_requests(cx, view);
+        self.leave_slow_sources(cx, view);
         self.mark_overdue_requests(cx, view);
         self.doubt_overdue_claims(cx);
         if !self.offers.is_empty() && can_store(cx) {
