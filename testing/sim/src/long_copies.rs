@@ -98,8 +98,10 @@ fn an_archive_leaves_a_source_that_has_become_slow_and_resumes_at_a_fast_one() -
         let machine = &mut world.machines[n];
         (machine.config, machine.line) = (Config::for_role(machine.role), fast());
         world.stop(n, false)?;
+        world.start(n);
     }
-    (2..=gateway).for_each(|n| world.start(n));
+    world.run_for(30 * SECOND)?;
+    world.stop(late, false)?;
     let plaintexts = [vec![0; OBJECT_BYTES]];
     let saved = world.machines[gateway].save(&plaintexts, &mut world.dice).expect("the disk is sound");
     world.ledger.save(saved[0], gateway, &plaintexts[0], world.now);
@@ -108,6 +110,7 @@ fn an_archive_leaves_a_source_that_has_become_slow_and_resumes_at_a_fast_one() -
 
     world.machines[slow].line = Line::new(30, FAST, 16_000);
     world.network.severed.extend((slow + 1..gateway).map(|other| (late, other)));
+    world.machines[late].line = fast();
     world.start(late);
     world.run_for(40 * SECOND)?;
     let begun_bytes = world.machines[late].line.down.carried_bytes;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use blindmesh_roster::{Role, Tip, Trust};
-use blindmesh_seal::{BatchId, Draft, MachineId};
+use blindmesh_seal::{BatchId, Draft, Era, Heard, MachineId, Point};
 use blindmesh_store::{Bodies, MemDisk, Options, Run, Shelf, Store};
 
 use super::{Arrivals, Follower};
@@ -1554,8 +1554,21 @@ fn an_object_at_two_positions_counts_once_though_only_two_archives_are_in_reach(
             .sum::<u64>()
     };
     let (mut archive, sample) = (Scene::new(), Sample::new(GATEWAYS[0], 0, 10));
-    sample.put(&mut archive.kit.store);
-    sample.moved(GATEWAYS[0], 1, Some(sample.batch.id())).put(&mut archive.kit.store);
+    // A card that is put back again and again sends what it has at ever later positions.
+    let heard = Heard {
+        frontier: Point { era: Default::default(), end: 0 },
+        eras: 99,
+        is_return: false,
+        predates_start: false,
+    };
+    for first in [0, 5] {
+        let (items, records) = sample.batch.entries().map(|(item, record)| (item.to_owned(), record)).unzip();
+        let era = Era { heard: Some(heard), ..Era::default() };
+        let draft = Draft { items, records, era, ..Draft::new(first, sample.capsule.id(), 0) };
+        let batch = draft.sign(&signer(GATEWAYS[0]), None, None);
+        Sample { batch, capsule: sample.capsule.clone(), body: sample.body.clone() }
+            .put(&mut archive.kit.store);
+    }
     let held = archive.kit.store.runs(Shelf::Held, producer).to_vec();
     let overlaps =
         super::announce::overlaps_of(&archive.kit.cx(), producer).expect("the index knows of the twin");

@@ -54,4 +54,4 @@ with Mesh() as mesh:
     [writer.join() for writer in writers]
     print(len(refusals), "refusals; the longest of", len(waits), f"writes was replicated in {max(waits):.1f} s")
     race(max(waits) < 4, "a write was really slow")
-    verdict(not refusals, f"{len(refusals)} tries were refused: {refusals}", is_race=True)
+    verdict(not refusals, f"{len(refusals)} tries were refused: {refusals}")

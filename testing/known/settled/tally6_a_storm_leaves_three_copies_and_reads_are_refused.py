@@ -35,4 +35,4 @@ with Mesh() as mesh:
     for archive in mesh.archives:
         archive.name in holders and archive.stop(signal.SIGKILL)
     get = mesh.admin.call("get", "gauge/level.txt", check=False)
-    verdict(get.stdout == b"1.42", f"with {holders} dark, get gives {said(get)}", is_race=True)
+    verdict(get.stdout == b"1.42", f"with {holders} dark, get gives {said(get)}")

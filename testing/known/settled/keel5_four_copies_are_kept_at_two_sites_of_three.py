@@ -41,4 +41,4 @@ with Mesh() as mesh:
         until(is_spread, "the write does not get its copies")
         places = sorted(sites[archive] for archive in holders())
         expect(len(set(places)) == 3, f"the copies of {gateway.name}'s write are at {places}")
-    verdict(True, "", is_race=True)
+    verdict(True, "")
