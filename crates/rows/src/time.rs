@@ -190,6 +190,7 @@ impl Time {
     }
 
     /// Gives it a zone, unless it has one or is a whole day.
+    #[inline]
     pub(crate) fn in_zone(mut self, zone: Zone) -> Self {
         match (&mut self, zone) {
             (
@@ -305,7 +306,7 @@ pub fn zone_of(text: &str) -> Option<Offset> {
 /// Reads a cell that has only AM or PM.
 pub fn is_after_noon(cell: &str) -> Option<bool> {
     let mut scanner = Scanner(cell.as_bytes());
-    scanner.half_of_the_day().filter(|_| scanner.0.is_empty())
+    scanner.half_of_the_day(false).filter(|_| scanner.0.is_empty())
 }
 
 pub fn date(year: i16, month: i16, day: i16) -> Option<Date> {
@@ -340,6 +341,8 @@ impl<'a> Scanner<'a> {
     fn time(mut self, mut of_day: Option<OfDay>) -> Option<Time> {
         if !(6..64).contains(&self.0.len()) {
             return None;
+        } else if let Some(stamp) = self.usual_time() {
+            return Some(Time::Known(stamp));
         }
         if self.attempt(|it| it.named(&WEEKDAYS)).is_some() {
             self.run(|it| b" ,.".contains(&it));
@@ -367,6 +370,22 @@ impl<'a> Scanner<'a> {
                 .filter(|it| DateOrder::ALL.into_iter().any(|order| it.read(order).is_some()))
                 .map(Time::Unordered),
         }
+    }
+
+    /// Reads `2027-01-04 13:00:00` at once, since most rows have that.
+    #[inline(always)]
+    fn usual_time(self) -> Option<Stamp> {
+        let cell: &[u8; 19] = self.0.try_into().ok()?;
+        let pair = |at: usize| {
+            let (tens, ones) = (cell[at].wrapping_sub(b'0'), cell[at + 1].wrapping_sub(b'0'));
+            (tens < 10 && ones < 10).then(|| (tens * 10 + ones) as i8)
+        };
+        let [b'-', b'-', b' ' | b'T', b':', b':'] = [cell[4], cell[7], cell[10], cell[13], cell[16]] else {
+            return None;
+        };
+        let day = date(i16::from(pair(0)?) * 100 + i16::from(pair(2)?), pair(5)?.into(), pair(8)?.into())?;
+        let civil = day.to_datetime(jiff::civil::Time::new(pair(11)?, pair(14)?, pair(17)?, 0).ok()?);
+        Some(Stamp { civil, offset: None, is_a_day: false, seasons: None })
     }
 
     /// The date, or its three numbers if their order is unknown.
@@ -418,7 +437,7 @@ impl<'a> Scanner<'a> {
         };
         if self.0.is_empty() {
             return OfDay::new(hour.into(), minute.into(), second.into(), nanos);
-        } else if let Some(is_late) = self.attempt(Self::half_of_the_day) {
+        } else if let Some(is_late) = self.attempt(|it| it.half_of_the_day(true)) {
             hour = Some(hour).filter(|&it| it <= 12)? % 12 + if is_late { 12 } else { 0 };
         }
         let of_day = OfDay::new(hour.into(), minute.into(), second.into(), nanos)?;
@@ -438,11 +457,14 @@ impl<'a> Scanner<'a> {
         Some(OfDay { offset: self.attempt(Self::zone), ..of_day })
     }
 
-    fn half_of_the_day(&mut self) -> Option<bool> {
+    fn half_of_the_day(&mut self, follows_a_time: bool) -> Option<bool> {
         self.run(|it| it == b' ' || !it.is_ascii());
         let is_late = self.eat("P") || self.eat("p");
         (is_late || self.eat("A") || self.eat("a")).then_some(())?;
-        if self.eat(".") {
+        // Davis writes 9:00 a, but a cell with only that letter is a flag.
+        if self.0.is_empty() {
+            return follows_a_time.then_some(is_late);
+        } else if self.eat(".") {
             self.run(|it| it == b' ' || !it.is_ascii());
         }
         (self.eat("M") || self.eat("m")).then_some(())?;
