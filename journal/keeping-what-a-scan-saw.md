@@ -42,3 +42,4 @@ A file is finished after an hour of stillness, which a gateway with short boots 
 
 `blindmesh-histories --seen` has loggers that give the gateway one, two or four scans for each thing. They overwrite tables with and without a last line ending, single readings and binary bursts. They also delete files of one row, fill in a preallocated log, keep a hard link, and truncate a log just after the kernel has told of its rows. With `--spool` the packer falls behind. Every reading must be listed once, and only a kill with an alert excuses a loss. It has no second card, no full card and no short boots.
 
+With the earlier watcher put back, each of 50 seeds drops a reading, with `--spool` and without. That watcher hears of no writes, and the failures were not sorted by cause. With the present one, 500 new seeds of each kind pass.
