@@ -45,6 +45,8 @@ pub enum Flaw {
     LaterNotKept,
     /// There is a later version, by a machine that is out, which no admin has vouched for.
     LaterSuspect,
+    /// It has versions of any age that no admin has vouched for. That matters only to a reader of every version.
+    SuspectVersions,
     /// All its versions are suspect or retracted.
     Hidden {
         /// Whether one of them is suspect, and no admin has retracted it.
@@ -75,7 +77,7 @@ impl Flaw {
     pub(crate) fn code(&self) -> &'static str {
         match self {
             Self::Gap(_) => "gap",
-            Self::SuspectParts | Self::LaterSuspect | Self::Suspect => "suspect",
+            Self::SuspectParts | Self::LaterSuspect | Self::SuspectVersions | Self::Suspect => "suspect",
             Self::RetractedParts | Self::CopyOfRetracted(..) | Self::Retracted | Self::CutVersion => {
                 "retracted"
             }
@@ -192,6 +194,11 @@ impl Flaw {
                      If it is false, `blindmesh retract ID` ends this warning; `ls --versions {name}` gives the id."
                 )
             }
+            Self::SuspectVersions => write!(
+                f,
+                "{name} has versions that are suspect, and their rows were left out: they come from a machine that has been removed. \
+                 {VOUCH} If they are false, `blindmesh retract ID` ends this warning; `ls --versions {name}` gives the ids."
+            ),
             Self::Hidden { .. } => write!(
                 f,
                 "{name} has only suspect or retracted versions, so it does not read by name: see `ls --versions`."

@@ -71,6 +71,15 @@ impl Layout {
         self.header.headings.iter().find(|it| self.clock.is_none() && names_a_time(it)).map(String::as_str)
     }
 
+    /// Whether it has no header, and its rows have the shape of an earlier layout's, whose columns can so name its own.
+    pub fn fits_under(&self, earlier: &Self) -> bool {
+        let cells = |it: &Self| Vec::from_iter(it.columns.iter().map(|it| it.cell));
+        !self.has_header()
+            && earlier.has_header()
+            && self.clock == earlier.clock
+            && cells(self) == cells(earlier)
+    }
+
     pub(crate) fn new(header: Header, row: &Cells) -> Self {
         let clock = Clock::find(&header.headings, row);
         let named = header.headings.iter().rposition(|it| !it.is_empty()).map_or(0, |last| last + 1);

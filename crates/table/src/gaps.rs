@@ -1,6 +1,6 @@
 //! The stretches of time in which a station has no rows, and why.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use anyhow::Result;
 use blindmesh_rows::Value;
@@ -9,7 +9,7 @@ use crate::columns::Columns;
 use crate::input::{Listing, Mesh};
 use crate::query::{Moment, SECOND, Span, ZONE_SLACK};
 use crate::record::DATED;
-use crate::session::Session;
+use crate::session::{Keeps, Session};
 use crate::table::Table;
 use crate::trouble::{Notes, What};
 use crate::write::Output;
@@ -22,6 +22,8 @@ struct Walk<'a, 'o, 'w> {
     table: &'a Table<'a>,
     listing: &'a Listing,
     output: &'o mut Output<'w>,
+    /// The time of each station's latest row, in the period or not.
+    latest: BTreeMap<&'a str, i64>,
     /// Each with its file.
     times: VecDeque<(Moment, usize)>,
     /// The place of the first whose step to the next has not been judged.
@@ -33,17 +35,28 @@ struct Walk<'a, 'o, 'w> {
 impl Session<'_> {
     /// Writes a row for each gap, with the time and the file of the last row before it.
     pub fn gaps(&mut self, listing: &Listing, mesh: &mut dyn Mesh, output: &mut Output) -> Result<Notes> {
-        let (table, mut notes) = (self.read_all(listing, mesh)?, Notes::default());
+        let (table, mut notes) = (self.read_all(listing, mesh, Keeps::Unplaced)?, Notes::default());
         table.check_columns()?;
         table.tell(|_| Span::ALWAYS, &mut notes);
         let mut of_rows = Columns::default();
         table.widen(&mut of_rows, |_, _| true, &mut notes)?;
         let columns = Columns::of(&[("until", true), ("missing_rows", false), ("cause", true)]);
         output.begin(Columns { zones: of_rows.zones, ..columns }, self.query, &mut notes)?;
-        let mut walk =
-            Walk { table: &table, listing, output, times: VecDeque::new(), next: 0, has_begun: false };
-        let mut silent =
-            std::collections::BTreeMap::from_iter(listing.files.iter().map(|it| (it.station(), it)));
+        let mut latest = BTreeMap::new();
+        for (file, index) in listing.files.iter().zip(&self.indexes) {
+            let known = latest.entry(file.station()).or_insert(i64::MIN);
+            *known = index.times.1.max(*known);
+        }
+        let mut walk = Walk {
+            table: &table,
+            listing,
+            output,
+            latest,
+            times: VecDeque::new(),
+            next: 0,
+            has_begun: false,
+        };
+        let mut silent = BTreeMap::from_iter(listing.files.iter().map(|it| (it.station(), it)));
         table.each(&mut notes, |record| {
             let Some(time) = record.time().filter(|_| record.is(DATED)) else { return Ok(()) };
             if silent.remove(listing.files[record.file()].station()).is_some() {
@@ -71,15 +84,18 @@ impl Walk<'_, '_, '_> {
     fn judge_while(&mut self, later: usize) -> Result<()> {
         while self.next + later < self.times.len() {
             let (before, after) = (self.times[self.next], self.times[self.next + 1]);
+            // One step is no interval, if the other side has one.
+            let sides = [0..self.next, self.next + 1..self.times.len() - 1];
+            let least = sides.iter().map(ExactSizeIterator::len).max().unwrap_or(0).min(2);
             let usual =
-                self.usual_step(0..self.next).max(self.usual_step(self.next + 1..self.times.len() - 1));
+                sides.into_iter().filter(|it| it.len() >= least).filter_map(|it| self.usual_step(it)).max();
             let start = self.table.query.period(before.0.offset_s).0;
             if !std::mem::replace(&mut self.has_begun, true) && start > i64::MIN {
                 let cause = self.cause(Span(start, before.0.at), [before.1, usize::MAX]);
                 self.tell(
                     (Moment { at: start, ..before.0 }, before.1),
                     before.0,
-                    usual.unwrap_or(after.0.at - before.0.at),
+                    usual.or(Some(after.0.at - before.0.at)),
                     cause,
                 )?;
             }
@@ -87,7 +103,7 @@ impl Walk<'_, '_, '_> {
                 self.tell(
                     before,
                     after.0,
-                    usual,
+                    Some(usual),
                     self.cause(Span(before.0.at, after.0.at), [before.1, after.1]),
                 )?;
             }
@@ -98,7 +114,13 @@ impl Walk<'_, '_, '_> {
 
     fn end_station(&mut self) -> Result<()> {
         self.judge_while(1)?;
-        if let Some((&last, usual)) = self.times.back().zip(self.usual_step(0..self.next)) {
+        if let Some(&last) = self.times.back() {
+            let (usual, start) = (self.usual_step(0..self.next), self.table.query.period(last.0.offset_s).0);
+            if !self.has_begun && start > i64::MIN {
+                let cause = self.cause(Span(start, last.0.at), [last.1, usize::MAX]);
+                self.tell((Moment { at: start, ..last.0 }, last.1), last.0, usual, cause)?;
+            }
+            let is_the_latest = self.latest[self.listing.files[last.1].station()] <= last.0.at;
             // A clock with no zone may be hours behind UTC.
             let now = jiff::Timestamp::now().as_second() * SECOND
                 - if last.0.offset_s.is_some() { 0 } else { ZONE_SLACK };
@@ -108,7 +130,7 @@ impl Walk<'_, '_, '_> {
                 last,
                 Moment { at: end, ..last.0 },
                 usual,
-                if end == now && cause == "never_recorded" { "unheard" } else { cause },
+                if (end == now || is_the_latest) && cause == "never_recorded" { "unheard" } else { cause },
             )?;
         }
         (self.next, self.has_begun) = (0, false);
@@ -149,6 +171,7 @@ impl Walk<'_, '_, '_> {
                         What::NotUnderstood(_)
                             | What::Unreadable(_)
                             | What::Undated
+                            | What::Unordered
                             | What::UnsetClock
                             | What::Unended
                     )
@@ -157,18 +180,33 @@ impl Walk<'_, '_, '_> {
                 "not_understood"
             }
             () if may_be_missing && has_losses => "lost",
-            () if is_missing || may_be_missing && is_backlogged => "waiting",
+            () if is_missing
+                || may_be_missing && (is_backlogged || self.listing.unsure.contains(station)) =>
+            {
+                "waiting"
+            }
             () => "never_recorded",
         }
     }
 
-    fn tell(&mut self, (from, file): (Moment, usize), until: Moment, usual: i64, cause: &str) -> Result<()> {
-        let missing = (until.at - from.at + usual / 2) / usual - 1;
-        if missing < 1 {
+    /// Beside a lone row no step is `usual`, and nobody can say how many rows are missing.
+    fn tell(
+        &mut self,
+        (from, file): (Moment, usize),
+        until: Moment,
+        usual: Option<i64>,
+        cause: &str,
+    ) -> Result<()> {
+        let missing = usual.map(|usual| (until.at - from.at + usual / 2) / usual - 1);
+        if missing.is_some_and(|it| it < 1) || until.at <= from.at {
             return Ok(());
         }
         let until = self.output.spelling_of(until);
-        let values = [Value::Text(&until), Value::Number(missing as f64), Value::Text(cause)];
+        let values = [
+            Value::Text(&until),
+            missing.map_or(Value::Empty, |it| Value::Number(it as f64)),
+            Value::Text(cause),
+        ];
         self.output.write_values(&self.listing.files[file], Some(from), &values)
     }
 }

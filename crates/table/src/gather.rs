@@ -1,11 +1,15 @@
 //! Fetches what some jobs need, while threads scan one file each.
 
+use std::collections::VecDeque;
+use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver};
 use std::thread;
 
 use anyhow::Result;
+use blindmesh_rows::Layout;
 use parking_lot::{Condvar, Mutex};
 
+use crate::index::Index;
 use crate::input::{Mesh, Piece};
 use crate::relay::{join, threads};
 use crate::scan::{Job, Records, Scan, Scanned};
@@ -13,6 +17,13 @@ use crate::sorter::Sorter;
 
 /// So much may be fetched and not yet scanned.
 const WAITING_BYTES: usize = 48 << 20;
+/// A piece counts for at least so much, since its file's queue takes room too.
+const LEAST_BYTES: usize = 4 << 10;
+/// A layout that equals one of a thread's last few is shared with it, or a year of daily files would fill the memory.
+const SHARED_LAYOUTS: usize = 32;
+
+/// What was found in the file at some place in the listing.
+type Found = (usize, (Scanned, Index));
 
 #[derive(Default)]
 struct Budget {
@@ -35,9 +46,8 @@ struct Unsorted<'a> {
     outcome: Result<()>,
 }
 
-/// Returns each job's place in the listing, with what was found.
-pub fn gather(jobs: Vec<Job>, mesh: &mut dyn Mesh, sorter: &Sorter) -> Result<Vec<(usize, Scanned)>> {
-    let (jobs, idle): (Vec<_>, Vec<_>) = jobs.into_iter().partition(|it| !it.plan.steps.is_empty());
+pub fn gather(mut jobs: Vec<Job>, mesh: &mut dyn Mesh, sorter: &Sorter) -> Result<Vec<Found>> {
+    let idle = Vec::from_iter(jobs.extract_if(.., |it| it.plan.steps.is_empty()));
     let wanted = Vec::from_iter(jobs.iter().map(|it| (it.place.0, it.plan.ranges())));
     let threads = threads().min(jobs.len());
     let budget = Budget::default();
@@ -73,10 +83,15 @@ pub fn gather(jobs: Vec<Job>, mesh: &mut dyn Mesh, sorter: &Sorter) -> Result<Ve
     })
 }
 
-fn work(
-    begun: &Mutex<Receiver<(Job, Receiver<Delivery>)>>,
-    sorter: &Sorter,
-) -> Result<Vec<(usize, Scanned)>> {
+fn work(begun: &Mutex<Receiver<(Job, Receiver<Delivery>)>>, sorter: &Sorter) -> Result<Vec<Found>> {
+    let mut layouts = VecDeque::<Arc<Layout>>::new();
+    let mut share = |layout: &mut Arc<Layout>| match layouts.iter().find(|it| *it == layout) {
+        Some(equal) => *layout = equal.clone(),
+        None => {
+            layouts.truncate(SHARED_LAYOUTS - 1);
+            layouts.push_front(layout.clone());
+        }
+    };
     let (mut unsorted, mut all) = (Unsorted { records: Vec::new(), sorter, outcome: Ok(()) }, Vec::new());
     let next = || begun.lock().recv().ok();
     while let Some((job, delivered)) = next() {
@@ -86,7 +101,14 @@ fn work(
                 Delivery::Bytes(chunk) if unsorted.outcome.is_ok() => scan.feed(&chunk.0, &mut unsorted),
                 Delivery::Bytes(_) => {}
                 Delivery::End(fetched) => {
-                    all.push((place, scan.finish(fetched, &mut unsorted)));
+                    let (mut found, index) = scan.finish(fetched, &mut unsorted);
+                    found
+                        .sources
+                        .iter_mut()
+                        .map(|it| &mut it.layout)
+                        .chain(&mut found.layout)
+                        .for_each(&mut share);
+                    all.push((place, (found, index)));
                     break;
                 }
             }
@@ -111,7 +133,7 @@ impl Budget {
     fn take(&self, bytes: &[u8]) -> Chunk<'_> {
         let mut used_bytes = self.used_bytes.lock();
         self.freed.wait_while(&mut used_bytes, |used| *used >= WAITING_BYTES);
-        *used_bytes += bytes.len();
+        *used_bytes += bytes.len().max(LEAST_BYTES);
         drop(used_bytes);
         Chunk(bytes.to_vec(), self)
     }
@@ -119,7 +141,7 @@ impl Budget {
 
 impl Drop for Chunk<'_> {
     fn drop(&mut self) {
-        *self.1.used_bytes.lock() -= self.0.len();
+        *self.1.used_bytes.lock() -= self.0.len().max(LEAST_BYTES);
         self.1.freed.notify_one();
     }
 }

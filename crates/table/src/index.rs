@@ -2,12 +2,14 @@
 
 use std::fs;
 use std::io::Write;
+use std::ops::Range;
 use std::path::Path;
 
 use blindmesh_platform::WholeFile;
 use serde::{Deserialize, Serialize};
 
-use crate::input::Version;
+use crate::input::{LoggerFile, Version};
+use crate::orders::Orders;
 use crate::query::Span;
 
 /// A stretch is ended at the first row after so many bytes.
@@ -27,6 +29,13 @@ pub struct Index {
     pub orders: Option<Orders>,
     /// Whether any of its times has none.
     pub lacks_a_zone: bool,
+    /// That of all its rows, even those beyond its stretches.
+    pub times: Span,
+    /// Whether its last rows have a header. `None` while it has neither.
+    pub has_header: Option<bool>,
+    /// Those of its file. What is cut out has no say in the order of its dates.
+    pub is_retracted: bool,
+    pub cuts: Vec<Range<u64>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -46,15 +55,6 @@ pub struct Stretch {
     pub has_header: bool,
 }
 
-/// What a file shows of dates such as `03/04/2027`.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Orders {
-    /// A bit for each order in which all of them can be read.
-    pub possible: u8,
-    /// Stands for the names of its columns.
-    pub family: u64,
-}
-
 impl Stretch {
     pub fn after(last: Span) -> Self {
         Self {
@@ -70,13 +70,26 @@ impl Stretch {
 }
 
 impl Index {
-    /// What holds for a version that begins with its own.
-    pub fn for_version(mut self, version: &Version) -> Self {
-        if self.is_open && self.version != *version {
+    /// What holds for a file that begins with its version.
+    pub fn for_file(mut self, file: &LoggerFile) -> Self {
+        if self.is_open && self.version != file.version {
             self.stretches.pop();
             self.is_open = false;
         }
-        Self { version: version.clone(), ..self }
+        let cuts = if file.is_retracted { Vec::new() } else { file.cuts.clone() };
+        if self.stretches.is_empty()
+            || self.cuts != cuts
+            || file.gaps.iter().any(|it| it.bytes.start < self.end())
+        {
+            self = Self::default();
+        }
+        Self { version: file.version.clone(), is_retracted: file.is_retracted, cuts, ..self }
+    }
+
+    /// Whether more bytes cannot change how its first lines are read.
+    #[cfg(feature = "arrow")]
+    pub fn has_a_sure_start(&self) -> bool {
+        self.stretches.len() > usize::from(self.is_open)
     }
 
     pub fn end(&self) -> u64 {
@@ -116,6 +129,7 @@ impl Index {
             true
         });
         self.stretches.extend(last);
+        self.stretches.shrink_to_fit();
     }
 }
 

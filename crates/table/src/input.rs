@@ -8,7 +8,7 @@ use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
 /// The files that a pattern has, at one moment.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, PartialEq)]
 pub struct Listing {
     /// Where two have one row, it is said to be the first's.
     pub files: Vec<LoggerFile>,
@@ -16,10 +16,20 @@ pub struct Listing {
     pub backlogged: BTreeSet<String>,
     /// Those of which something is lost for good.
     pub with_losses: BTreeSet<String>,
+    /// Those that could not be listed whole. A file that is absent, or shorter than it was, says nothing of them.
+    pub unsure: BTreeSet<String>,
+    /// Whether files are left out that have no row of the query's period.
+    pub is_of_a_period: bool,
 }
+
+/// A file that has no row of the period is needed for its header. Nothing has been written.
+#[derive(Debug, thiserror::Error)]
+#[error("a file that is outside the period has the header of one that is inside")]
+pub struct NeedsEveryFile;
 
 /// One file, as its logger wrote it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct LoggerFile {
     /// The full name, which begins with the station's.
     pub name: String,
@@ -33,12 +43,21 @@ pub struct LoggerFile {
     pub cuts: Vec<Range<u64>>,
     /// Whether it is here only so that the rows of its cuts are left out of the others.
     pub is_retracted: bool,
+    /// If so, the keys of the files that are no copies of it, whatever rows they have.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub spares: BTreeSet<String>,
+    /// And what an admin settles, so that it spares all.
+    #[serde(skip_serializing_if = "String::is_empty")]
+    pub settled_by: String,
+    /// The key of the file that had its name before it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub follows: Option<String>,
     /// In order, whole lines that a librarian has found to be rows of other times than the query's, and how many they are.
     pub outside: Vec<(Range<u64>, u64)>,
 }
 
 /// One file at one length.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Version {
     /// It stays the same while the file grows.
     pub key: String,
@@ -57,6 +76,15 @@ pub struct Gap {
     pub ends_in_a_line: bool,
 }
 
+impl Listing {
+    /// Whether a station's gaps may yet fill.
+    pub(crate) fn awaits(&self, station: &str) -> bool {
+        !self.with_losses.contains(station)
+            || self.backlogged.contains(station)
+            || self.unsure.contains(station)
+    }
+}
+
 /// One step of reading several files.
 pub enum Piece<'a> {
     /// More of the present file.
@@ -69,6 +97,12 @@ pub enum Piece<'a> {
 pub trait Mesh {
     /// Whether each of these files begins with all of an earlier version.
     fn go_on_from(&mut self, asked: &[(usize, Version)]) -> Result<Vec<bool>>;
+
+    /// Whether each of these files is the start of a longer version, whose end is now retracted or suspect. False if that
+    /// cannot be told.
+    fn lead_to(&mut self, asked: &[(usize, Version)]) -> Result<Vec<bool>> {
+        Ok(vec![false; asked.len()])
+    }
 
     /// Hands over these ranges of these files in order, with an end after each file.
     fn read(&mut self, wanted: &[(usize, Vec<Range<u64>>)], take: &mut dyn FnMut(Piece)) -> Result<()>;
@@ -105,28 +139,40 @@ pub(crate) fn set_of(ranges: impl IntoIterator<Item = Range<u64>>) -> RangeSet<u
     ranges.into_iter().filter(|it| !it.is_empty()).collect()
 }
 
-/// For each file, the place among some earlier versions of the longest that it begins with.
+/// For each file, the places of those among some earlier versions that it begins with, the longest last. Only those count
+/// for which `fits` holds, by the file's place and the version's.
 pub(crate) fn earlier_versions(
     files: &[LoggerFile],
     earlier: &[&Version],
+    fits: impl Fn(usize, usize) -> bool,
     mesh: &mut dyn Mesh,
-) -> Result<Vec<Option<usize>>> {
-    let mut by_key = HashMap::<_, Vec<_>>::new();
-    earlier.iter().enumerate().for_each(|(at, it)| by_key.entry(&it.key).or_default().push(at));
-    let (mut found, mut asked, mut guesses) = (Vec::new(), Vec::new(), Vec::new());
-    for (place, LoggerFile { version, .. }) in files.iter().enumerate() {
-        let candidates = by_key.get(&version.key).into_iter().flatten().copied();
-        let same = candidates.clone().find(|&at| earlier[at] == version);
-        for at in candidates.filter(|&at| same.is_none() && earlier[at].size <= version.size) {
+) -> Result<Vec<Vec<usize>>> {
+    let (mut found, mut asked, mut guesses) = (vec![Vec::new(); files.len()], Vec::new(), Vec::new());
+    for (place, at) in with_one_key(files, earlier).filter(|it| fits(it.0, it.1)) {
+        if *earlier[at] == files[place].version {
+            found[place].push(at);
+        } else if earlier[at].size <= files[place].version.size {
             asked.push((place, earlier[at].clone()));
             guesses.push(at);
         }
-        found.push(same);
     }
-    for (((place, version), at), goes_on) in asked.iter().zip(guesses).zip(mesh.go_on_from(&asked)?) {
-        if goes_on && found[*place].is_none_or(|known| earlier[known].size < version.size) {
-            found[*place] = Some(at);
-        }
+    for (((place, _), at), goes_on) in asked.iter().zip(guesses).zip(mesh.go_on_from(&asked)?) {
+        found[*place].extend(goes_on.then_some(at));
+    }
+    for (file, found) in files.iter().zip(&mut found) {
+        found.sort_by_key(|&at| (earlier[at].size, *earlier[at] == file.version));
     }
     Ok(found)
+}
+
+/// The places of each file and version that have the same key.
+pub(crate) fn with_one_key<'a>(
+    files: &'a [LoggerFile],
+    versions: &[&'a Version],
+) -> impl Iterator<Item = (usize, usize)> + use<'a> {
+    let mut by_key = HashMap::<_, Vec<_>>::new();
+    versions.iter().enumerate().for_each(|(at, &it)| by_key.entry(&it.key).or_default().push(at));
+    files.iter().enumerate().flat_map(move |(place, file)| {
+        by_key.get(&file.version.key).cloned().into_iter().flatten().map(move |at| (place, at))
+    })
 }

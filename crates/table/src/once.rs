@@ -3,7 +3,7 @@
 //! A dated row comes once if it has a record number, and otherwise as often as the file with most of it has it. An
 //! undated row is never dropped. A follower gets only what the table has gained.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use anyhow::{Result, ensure};
 
@@ -47,7 +47,6 @@ struct Tally {
     given: u32,
     /// The file whose records are being counted, and how many of it that has.
     in_file: (usize, u32),
-    is_retracted: bool,
     /// Those that have had it so far, if anyone is to be told.
     files: Vec<usize>,
 }
@@ -133,44 +132,57 @@ impl<'a> Once<'a> {
     fn judge(&mut self, group: &[u8], emit: Emit) -> Result<()> {
         let (table, records) = (self.table, Record::each_of(group));
         let layout = |it: Record| &table.source_of(it).layout;
+        let is_bare = |it: Record| table.source_of(it).is_bare;
         // A copy that has lost its header is known by its values alone.
         let mut named = HashMap::new();
-        if records.clone().any(|it| !layout(it).has_header()) {
+        if records.clone().any(is_bare) {
             records
                 .clone()
-                .filter(|&it| layout(it).has_header())
+                .filter(|&it| !is_bare(it))
                 .for_each(|it| _ = named.entry(it.values()).or_insert(it.id()));
         }
-        let is_a_copy = |it: Record| !layout(it).has_header() && named.contains_key(it.values());
+        let is_a_copy = |it: Record| is_bare(it) && named.contains_key(it.values());
         let id = |it: Record| if is_a_copy(it) { named[it.values()] } else { it.id() };
         self.tallies.clear();
         self.tallies.shrink_to(64);
-        for record in records.clone().filter(|it| it.is(OLD | RETRACTED) && it.is(DATED)) {
+        for record in records.clone().filter(|it| it.is(OLD) && it.is(DATED)) {
             let tally = self.tallies.entry(id(record)).or_default();
-            tally.is_retracted |= record.is(RETRACTED);
             tally.files.extend(self.leave_out.is_some().then(|| record.file()));
             tally.count(record, layout(record).is_numbered);
         }
         self.tallies.values_mut().for_each(|it| it.in_file = (0, 0));
         let (mut first, mut is_contested) = (None::<Record>, false);
-        let retracted = HashSet::<_>::from_iter(
-            records.clone().filter(|it| it.is(RETRACTED) && it.is(DATED)).map(Record::values),
-        );
+        // The retracted files that have each identity, and each list of values.
+        let (mut by_id, mut by_values) = (HashMap::<_, BTreeSet<_>>::new(), HashMap::<_, BTreeSet<_>>::new());
+        for record in records.clone().filter(|it| it.is(RETRACTED) && it.is(DATED)) {
+            by_id.entry(id(record)).or_default().insert(record.file());
+            by_values.entry(record.values()).or_default().insert(record.file());
+        }
+        let bearing_on = |record: Record, retracted: Option<&BTreeSet<usize>>| {
+            let key = &table.files[record.file()].version.key;
+            retracted?.iter().map(|&at| &table.files[at]).find(|it| !it.spares.contains(key))
+        };
         let shown = records.filter(|it| !it.is(RETRACTED));
         for record in shown.clone().filter(|&it| !is_a_copy(it)).chain(shown.filter(|&it| is_a_copy(it))) {
             let tally = self.tallies.entry(id(record)).or_default();
-            let (is_retracted, earlier) = (tally.is_retracted, tally.in_file);
-            let is_news = tally.count(record, layout(record).is_numbered);
+            let (retracted, earlier) = (bearing_on(record, by_id.get(&id(record))), tally.in_file);
+            let is_retracted = retracted.is_some();
+            let is_news = !is_retracted && tally.count(record, layout(record).is_numbered);
             if let Some(leave_out) = self.leave_out.as_mut().filter(|_| record.is(DATED) && !record.is(OLD)) {
                 if is_retracted || !is_news {
                     leave_out(record, if is_retracted { &[] } else { &tally.files })?;
                 }
-                tally.files.push(record.file());
+                tally.files.extend((!is_retracted).then(|| record.file()));
             }
-            if is_retracted {
-                self.note(Finding::Retracted, record, || table.files[record.file()].name.clone());
+            if let Some(retracted) = retracted {
+                self.note(Finding::Retracted, record, || {
+                    format!(
+                        "A row of {} was left out, since it equals a retracted one. If it is no copy, an admin can bring it back with `blindmesh settle {}`.",
+                        table.files[record.file()].name, retracted.settled_by
+                    )
+                });
                 continue;
-            } else if !record.is(OLD) && retracted.contains(record.values()) {
+            } else if !record.is(OLD) && bearing_on(record, by_values.get(record.values())).is_some() {
                 self.note(Finding::LikeRetracted, record, || table.files[record.file()].name.clone());
             } else if !record.is(DATED) && earlier.1 > 0 && earlier.0 != record.file() {
                 self.note_repeat(earlier.0, record);
@@ -220,10 +232,7 @@ impl<'a> Once<'a> {
                     "rivals",
                     format!("Rows differ at {first}. All are kept, since they are a correction, or two instruments.{more}"),
                 ),
-                Finding::Retracted => notes.warn(
-                    "retracted",
-                    format!("A row of {first} was left out, since it equals a retracted one. `get` of that file says how to end that.{more}"),
-                ),
+                Finding::Retracted => notes.warn("retracted", format!("{first}{more}")),
                 Finding::LikeRetracted => notes.warn(
                     "retracted",
                     format!("A row of {first} has the time and values of a retracted one, under another header. It is kept, and may be a copy.{more}"),

@@ -68,6 +68,14 @@ impl Plan {
         Self { steps: wanted.into_iter().flat_map(steps_of).collect() }
     }
 
+    /// One that reads all of a file's headers, and takes no row.
+    pub fn of_headers(file: &LoggerFile, index: &Index) -> Self {
+        let headers = index.placed().filter(|it| it.1.has_header).map(|(start, it)| start..it.end);
+        let mut wanted = set_of(headers.chain(Some(index.end()..file.version.size)));
+        file.gaps.iter().filter(|it| !it.bytes.is_empty()).for_each(|it| wanted.remove(it.bytes.clone()));
+        Self { steps: wanted.into_iter().map(|it| (it, Role::Hidden)).collect() }
+    }
+
     pub fn ranges(&self) -> Vec<Range<u64>> {
         set_of(self.steps.iter().map(|it| it.0.clone())).into_iter().collect()
     }

@@ -3,12 +3,14 @@
 use std::str::FromStr;
 
 use anyhow::{Context, Error, Result, bail};
-use blindmesh_rows::{DateOrder, Encoding, Options, Stamp, Time};
+use blindmesh_rows::{DateOrder, Encoding, Layout, Options, Stamp, Time};
 use jiff::Timestamp;
 use jiff::civil::DateTime;
 use jiff::tz::{Offset, TimeZone};
 use serde::{Deserialize, Serialize};
 
+/// Whatever is kept of a table is marked with this, and made again if it differs. Raise it when that may have been wrong.
+const VERSION: u32 = 2;
 pub const SECOND: i64 = 1_000_000;
 pub const DAY: i64 = 86_400 * SECOND;
 /// No zone is further than this from UTC.
@@ -62,6 +64,12 @@ pub struct Moment {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Span(pub i64, pub i64);
 
+impl Default for Span {
+    fn default() -> Self {
+        Self::NEVER
+    }
+}
+
 impl Span {
     pub const NEVER: Self = Self(i64::MAX, i64::MIN);
     pub const ALWAYS: Self = Self(i64::MIN, i64::MAX);
@@ -102,7 +110,12 @@ impl Query {
     /// All that decides what a file's lines are read as.
     pub(crate) fn reading(&self) -> String {
         let zone = self.zone.as_ref().map(|it| &it.name);
-        format!("{} {zone:?} {:?}", blindmesh_rows::VERSION, self.options())
+        format!("{}.{VERSION} {zone:?} {:?}", blindmesh_rows::VERSION, self.options())
+    }
+
+    /// Whether rows of this layout have a column that is asked for.
+    pub(crate) fn wants(&self, layout: &Layout) -> bool {
+        self.columns.is_empty() || layout.columns.iter().any(|it| self.columns.contains(&it.name))
     }
 
     pub(crate) fn has_period(&self) -> bool {

@@ -6,12 +6,13 @@ use std::ops::Range;
 use anyhow::Result;
 use rangemap::RangeSet;
 
-use crate::input::{LoggerFile, Mesh};
+use crate::input::{Listing, LoggerFile, Mesh};
 use crate::once::Once;
+use crate::orders::orders_or_any;
 use crate::plan::{Plan, Window};
 use crate::query::{SECOND, Span};
 use crate::record::{DATED, Record};
-use crate::session::{Keeps, Session, Windows, readable};
+use crate::session::{Keeps, Purpose, Session, Windows, readable};
 use crate::table::Table;
 use crate::trouble::{Notes, What};
 
@@ -79,20 +80,26 @@ impl Session<'_> {
         };
         let old = Vec::from_iter(files.iter().zip(fresh).map(not_fresh));
         let mut window = Window { times: Span::NEVER, follows: true };
-        let first = self.read(files, followed, &Windows::from([(station, window)]), &old, Keeps::Rows)?;
+        let listing = Listing { files: files.to_vec(), ..Listing::default() };
+        let purpose = Purpose { old: &old, ..Purpose::default() };
+        let first = self.read(&listing, followed, &Windows::from([(station, window)]), purpose)?;
         first.scans.iter().filter_map(|it| it.new_times).for_each(|it| window.times.widen(it));
         // The table is made without the bytes that are still to come.
-        let mut shown = files.to_vec();
-        for (place, file) in shown.iter_mut().enumerate().filter(|it| !it.1.is_retracted) {
+        let mut shown = listing.clone();
+        for (place, file) in shown.files.iter_mut().enumerate().filter(|it| !it.1.is_retracted) {
             for bytes in Plan::new(file, &self.indexes[place], window, &old[place]).ranges() {
                 let had = &followed.given(place, bytes.clone())? | &fresh[place];
                 file.cuts.extend(had.gaps(&bytes));
             }
         }
-        let mut table =
-            self.read(&shown, followed, &Windows::from([(station, window)]), &old, Keeps::Lines)?;
+        let mut table = self.read(
+            &shown,
+            followed,
+            &Windows::from([(station, window)]),
+            Purpose { keeps: Keeps::Lines, ..purpose },
+        )?;
         // To know a row again, any order of its date will do.
-        table.orders = self.date_orders_or_any(files);
+        table.orders = orders_or_any(files, &self.indexes);
         // A follower prints nothing of a compressed file that is damaged or unfinished.
         let is_broken = |&at: &usize| table.troubles(at).any(|it| matches!(it.what, What::Unreadable(_)));
         table.omitted = (0..files.len()).filter(is_broken).collect();

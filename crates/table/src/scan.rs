@@ -1,12 +1,13 @@
 //! Turns the bytes of one file into records, troubles and an index.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use blindmesh_rows::{DateOrder, Kind, Layout, Line, Parser, Row, Time, Value, Why};
 
-use crate::index::{Index, Orders, STRETCH_BYTES, Stretch};
+use crate::index::{Index, STRETCH_BYTES, Stretch};
 use crate::input::LoggerFile;
+use crate::orders::Orders;
 use crate::plan::{Plan, Role, Window};
 use crate::query::{Query, Span, ZONE_SLACK};
 use crate::record::{DATED, Head, OLD, RETRACTED};
@@ -34,12 +35,28 @@ pub struct Job<'a> {
     pub window: Window,
     pub index: Index,
     pub keeps: Keeps,
+    /// Whether its gaps may yet fill.
+    pub may_fill: bool,
+    /// If it is for a follower that waits for them: the end of what that has had.
+    pub waits_from: Option<u64>,
+    pub exceptions: Exceptions,
 }
+
+/// The rows that a follower has had, or has not, whatever their bytes say.
+#[derive(Clone, Default)]
+pub struct Exceptions {
+    /// They are among old bytes, and were left out since they equalled retracted ones.
+    pub owed: Rows,
+    /// They are among new bytes, and were given while a gap came before them.
+    pub early: Rows,
+}
+
+/// How many rows have each time and identity.
+pub type Rows = BTreeMap<(i64, u64), u32>;
 
 /// What was found in one file, beside its records.
 #[derive(Default)]
 pub struct Scanned {
-    pub index: Index,
     pub sources: Vec<Source>,
     /// Those of its new lines.
     pub troubles: Vec<Trouble>,
@@ -53,6 +70,11 @@ pub struct Scanned {
     pub unordered: Option<(u64, String)>,
     /// That of its last row.
     pub offset_s: Option<i32>,
+    pub layout: Option<Arc<Layout>>,
+    /// Where the first gap begins that may yet bring a header for later rows, and the number of the line after it.
+    pub awaited: Option<(u64, u64)>,
+    /// The owed rows that were not met. `None` if its station was not read.
+    pub still_owed: Option<Rows>,
 }
 
 /// The rows of one file under one header. If their dates can be read in several orders, there is a source for each.
@@ -60,9 +82,13 @@ pub struct Source {
     pub layout: Arc<Layout>,
     pub order: Option<DateOrder>,
     /// Whether it has a column that is asked for.
-    is_wanted: bool,
+    pub is_wanted: bool,
+    /// Whether its file gives it no header. It may have been given the layout of an earlier file since.
+    pub is_bare: bool,
     /// The rest is of its new rows in the window.
     pub rows: u64,
+    /// With those that have none at the end of time.
+    pub times: Span,
     /// For each column, whether it has had a number, and whether it has had text.
     pub kinds: Vec<[bool; 2]>,
     /// Whether a time has had no zone, and whether one has had a zone.
@@ -90,14 +116,27 @@ struct Lines<'a> {
     /// The troubles since the last dated row, each with whether it is to be told.
     open: Vec<(Trouble, bool)>,
     layout: Option<Arc<Layout>>,
+    /// Whether each row names its own values, as JSON does.
+    has_keys: bool,
+    /// The rows since a gap, if no header has been sure since then.
+    doubted: Option<Doubted>,
+    /// Whether no more rows are taken, since a follower waits for a gap.
+    is_withheld: bool,
     is_unreadable: bool,
     /// The sources of that layout: one for no order, and one for each.
     sources: [Option<usize>; 4],
 }
 
+#[derive(Default)]
+struct Doubted {
+    rows: Option<Trouble>,
+    /// Whether a line of a header has come. If the next row has a new layout, that was a whole one.
+    has_met_a_header: bool,
+}
+
 impl<'a> Scan<'a> {
-    pub fn new(mut job: Job<'a>) -> Self {
-        let out = Scanned { index: std::mem::take(&mut job.index), ..Scanned::default() };
+    pub fn new(job: Job<'a>) -> Self {
+        let (out, has_keys, doubted, is_withheld) = Default::default();
         let (roles, lines_skipped, ends_with_a_row, open, layout, is_unreadable, sources) =
             Default::default();
         let (parser, stretch) = (Parser::new(job.query.options()), Stretch::after(Span::NEVER));
@@ -110,6 +149,9 @@ impl<'a> Scan<'a> {
             ends_with_a_row,
             open,
             layout,
+            has_keys,
+            doubted,
+            is_withheld,
             is_unreadable,
             sources,
         };
@@ -121,7 +163,7 @@ impl<'a> Scan<'a> {
         while let Some((step, role)) =
             self.lines.job.plan.steps.get(self.steps_done).cloned().filter(|_| !bytes.is_empty())
         {
-            if self.at == self.lines.out.index.end() && self.at >= step.start {
+            if self.at == self.lines.job.index.end() && self.at >= step.start {
                 self.lines.stretch = Stretch::after(self.lines.stretch.last);
             }
             if self.at <= step.start {
@@ -133,7 +175,7 @@ impl<'a> Scan<'a> {
                 self.lines.begin(role, next_line, self.parser.is_in_a_line() && !only_ends);
             }
             // It stops at the first line's end at which a stretch could be closed.
-            let (index, is_first) = (&self.lines.out.index, self.lines.out.index.stretches.is_empty());
+            let (index, is_first) = (&self.lines.job.index, self.lines.job.index.stretches.is_empty());
             let until = if self.at < index.end() { step.end.min(index.end()) } else { step.end };
             let most = bytes.len().min(usize::try_from(until - self.at).unwrap_or(usize::MAX));
             let least = (index.end() + if is_first { 0 } else { STRETCH_BYTES })
@@ -145,7 +187,7 @@ impl<'a> Scan<'a> {
             self.lines.note_failure(fed);
             self.at += piece.len() as u64;
             self.steps_done += usize::from(self.at == step.end);
-            if self.at == self.lines.out.index.end() {
+            if self.at == self.lines.job.index.end() {
                 // The rows of the first stretch may be held back still, and belong to no later one.
                 self.parser.flush(&mut |line| self.lines.take(line, records));
             } else if line_end.is_some() {
@@ -164,17 +206,19 @@ impl<'a> Scan<'a> {
         let resumes_in_a_line = gap.as_ref().is_some_and(|it| it.bytes.end == start && it.ends_in_a_line);
         let skipped = self.parser.skip(resumes_in_a_line, &mut |line| self.lines.take(line, records));
         self.lines.note_failure(skipped);
-        let stretches = &self.lines.out.index.stretches;
+        let stretches = &self.lines.job.index.stretches;
         let before = stretches[..stretches.partition_point(|it| it.end <= start)].last();
         if let Some(before) = before.filter(|it| self.at < it.end) {
             self.lines.lines_skipped = before.next_line.saturating_sub(self.parser.next_line());
             self.lines.stretch = Stretch::after(before.last);
         }
-        let passed = self.lines.job.file.passed_over(self.at.max(self.lines.out.index.end()));
+        let passed = self.lines.job.file.passed_over(self.at.max(self.lines.job.index.end()));
         self.lines.lines_skipped +=
             passed.iter().take_while(|it| it.0.end <= start).map(|it| it.1).sum::<u64>();
-        if gap.is_some() {
-            self.lines.note(What::Missing, self.parser.next_line() + self.lines.lines_skipped, "", true);
+        if let Some(first) = gaps.iter().find(|it| self.at <= it.bytes.start).filter(|_| gap.is_some()) {
+            let line = self.parser.next_line() + self.lines.lines_skipped;
+            self.lines.note(What::Missing, line, "", true);
+            self.lines.doubt_the_header(first.bytes.start, line);
         }
         self.at = start;
     }
@@ -187,13 +231,13 @@ impl<'a> Scan<'a> {
 
     /// An index ends at a file's first gap, or at the first lines that are passed over.
     fn is_beyond_the_index(&self) -> bool {
-        let passed = self.lines.job.file.passed_over(self.lines.out.index.end());
+        let passed = self.lines.job.file.passed_over(self.lines.job.index.end());
         passed.first().is_none_or(|it| self.at <= it.0.start)
-            && self.lines.out.index.end() < self.at
+            && self.lines.job.index.end() < self.at
             && self.lines.job.file.gaps.iter().all(|it| self.at <= it.bytes.start)
     }
 
-    pub fn finish(mut self, fetched: Result<(), String>, records: &mut dyn Records) -> Scanned {
+    pub fn finish(mut self, fetched: Result<(), String>, records: &mut dyn Records) -> (Scanned, Index) {
         self.parser.flush(&mut |line| self.lines.take(line, records));
         self.close_stretch();
         let (file, next_line) = (self.lines.job.file, self.parser.next_line());
@@ -226,10 +270,15 @@ impl<'a> Scan<'a> {
         });
         if is_open {
             lines.close_stretch(at, next_line);
-            lines.out.index.is_open = true;
+            lines.job.index.is_open = true;
         }
-        lines.out.index.join_short_stretches();
-        lines.out
+        lines.end_doubt();
+        lines.job.index.join_short_stretches();
+        lines.out.sources.shrink_to_fit();
+        (
+            Scanned { layout: lines.layout, still_owed: Some(lines.job.exceptions.owed), ..lines.out },
+            lines.job.index,
+        )
     }
 }
 
@@ -251,12 +300,33 @@ impl Lines<'_> {
         self.roles.extend([(next_line, of_line), (next_line + 1, role)]);
     }
 
+    /// A gap may have a new header, so the rows after it are in doubt until another comes.
+    fn doubt_the_header(&mut self, offset: u64, line: u64) {
+        let Job { file, may_fill, waits_from, .. } = self.job;
+        let has_no_names = self.layout.as_ref().is_some_and(|it| !it.has_header()) && file.follows.is_none();
+        if self.has_keys || has_no_names || file.is_retracted {
+            return;
+        }
+        self.doubted.get_or_insert_default().has_met_a_header = false;
+        if may_fill && self.out.awaited.is_none() && waits_from.is_none_or(|had| had <= offset) {
+            self.out.awaited = Some((offset, line));
+            self.is_withheld = waits_from.is_some();
+            let withheld = || Trouble { span: Span::ALWAYS, ..Trouble::new(What::Withheld, line, "") };
+            self.out.troubles.extend(self.is_withheld.then(withheld));
+        }
+    }
+
+    fn end_doubt(&mut self) {
+        self.out.troubles.extend(self.doubted.take().and_then(|it| it.rows));
+    }
+
     fn take(&mut self, line: Line, records: &mut dyn Records) {
         while self.roles.get(1).is_some_and(|next| next.0 <= line.number) {
             self.roles.pop_front();
         }
         let (role, number) =
             (self.roles.front().map_or(Role::Hidden, |it| it.1), line.number + self.lines_skipped);
+        let role = if self.is_withheld { Role::Hidden } else { role };
         let is_new = role == Role::New;
         let what = match line.kind {
             Kind::Row(row) => (!self.take_row(row, (number, line.text), role, records))
@@ -268,6 +338,10 @@ impl Lines<'_> {
         };
         let is_a_header = matches!(line.kind, Kind::Header);
         self.stretch.has_header |= is_a_header;
+        if is_a_header && !line.text.starts_with('#') {
+            self.job.index.has_header.get_or_insert(true);
+            self.doubted.iter_mut().for_each(|it| it.has_met_a_header = true);
+        }
         self.ends_with_a_row =
             what.is_none() && !is_a_header && (self.open.is_empty() || self.stretch.last.is_empty());
         if self.job.keeps == Keeps::Skipped
@@ -305,27 +379,29 @@ impl Lines<'_> {
         if self.layout.as_ref().is_none_or(|it| !Arc::ptr_eq(it, row.layout)) {
             (self.layout, self.sources, self.stretch.has_header) =
                 (Some(row.layout.clone()), [None; 4], true);
+            self.has_keys = text.trim_start().starts_with('{');
+            self.job.index.has_header = Some(row.layout.has_header());
+            if self.has_keys || self.doubted.as_ref().is_some_and(|it| it.has_met_a_header) {
+                self.end_doubt();
+            }
         }
         let (mut times, is_new) = (Span::NEVER, role == Role::New);
         if let Time::Unordered(_) = row.time {
-            let orders = self
-                .out
-                .index
-                .orders
-                .unwrap_or_else(|| Orders { possible: u8::MAX, family: family_of(row.layout) });
-            let mut possible = 0;
-            for (at, order) in
-                DateOrder::ALL.into_iter().enumerate().filter(|it| orders.possible & 1 << it.0 != 0)
-            {
+            let mut orders = self.job.index.orders.unwrap_or_else(|| Orders::any(row.layout));
+            let allowed = std::mem::take(&mut orders.possible);
+            for (at, order) in DateOrder::ALL.into_iter().enumerate().filter(|it| allowed & 1 << it.0 != 0) {
                 let Some(row) = row.in_order(order) else { continue };
-                possible |= 1 << at;
-                times.widen(self.record(row, (at + 1, Some(order)), line, role, records));
+                let time = self.record(row, (at + 1, Some(order)), line, role, records);
+                orders.possible |= 1 << at;
+                orders.times[at].widen(time);
+                times.widen(time);
             }
-            if possible == 0 {
+            if orders.possible == 0 {
                 return false;
+            } else if role != Role::Hidden {
+                self.job.index.orders = Some(orders);
             }
-            self.out.index.orders = Some(Orders { possible, ..orders });
-            if self.out.unordered.is_none() {
+            if self.out.unordered.is_none() && is_new {
                 self.out.unordered = Some((line, text.chars().take(60).collect()));
             }
         } else {
@@ -344,21 +420,26 @@ impl Lines<'_> {
         if is_new && self.job.keeps == Keeps::Lines && row.is_dated() {
             self.out.lines.push((line, line_key(text)));
         }
+        // That is where the table has the rows with no time.
+        let place = if times.is_empty() { Span::of(i64::MAX) } else { times };
         if is_new {
-            self.out.new_times.get_or_insert(Span::NEVER).widen(if times.is_empty() {
-                Span::of(i64::MAX)
-            } else {
-                times
-            });
+            self.out.new_times.get_or_insert(Span::NEVER).widen(place);
         }
+        if let Some(Doubted { rows, has_met_a_header }) = self.doubted.as_mut().filter(|_| is_new) {
+            let what = What::AfterGap { may_fill: self.job.may_fill };
+            let rows = rows.get_or_insert_with(|| Trouble { count: 0, ..Trouble::new(what, line, "") });
+            rows.span.widen(place);
+            (rows.count, *has_met_a_header) = (rows.count + 1, false);
+        }
+        self.job.index.times.widen(times);
         self.stretch.rising_rows += u64::from(row.is_dated() && self.stretch.times.1 < times.0);
         self.stretch.times.widen(times);
         self.stretch.reach.widen(times);
         if !row.is_dated() {
             let what = if times.is_empty() { What::Undated } else { What::UnsetClock };
-            // That is where the table has the rows with no time.
-            self.stretch.reach.widen(if times.is_empty() { Span::of(i64::MAX) } else { times });
-            self.note(what, line, text, is_new && self.job.query.has_period());
+            self.stretch.reach.widen(place);
+            let is_placed = self.job.query.has_period() || self.job.keeps.places(&what, self.stretch.last);
+            self.note(what, line, text, is_new && is_placed);
         } else {
             self.close_troubles(times);
             self.stretch.last = times;
@@ -378,7 +459,7 @@ impl Lines<'_> {
         let Job { query, window, place: (file, station), .. } = self.job;
         let time = if let Time::Known(stamp) = row.time { Some(query.moment(stamp)) } else { None };
         self.out.offset_s = time.and_then(|it| it.offset_s);
-        self.out.index.lacks_a_zone |= time.is_some_and(|it| it.offset_s.is_none());
+        self.job.index.lacks_a_zone |= time.is_some_and(|it| it.offset_s.is_none());
         let is_within = match time {
             Some(it) => window.times.has(it.at) && query.period(it.offset_s).has(it.at),
             None => !query.has_period() && (window.follows || window.times.has(i64::MAX)),
@@ -390,11 +471,14 @@ impl Lines<'_> {
         let at = self.sources[slot].unwrap_or_else(|| self.source_for(row.layout, order));
         self.sources[slot] = Some(at);
         let source = &mut self.out.sources[at];
-        if !source.is_wanted {
+        if !source.is_wanted && !source.is_bare {
             return times;
         }
+        let at_time = time.map_or(i64::MAX, |it| it.at);
+        let role = self.job.exceptions.role_of(row, at_time, role);
         let is_new = role == Role::New;
         source.rows += u64::from(is_new);
+        source.times.widen(if is_new { Span::of(at_time) } else { Span::NEVER });
         time.inspect(|it| source.zones[usize::from(it.offset_s.is_some())] |= is_new);
         let mut kinds = source.kinds.iter_mut();
         let note_kind = |value: Value| {
@@ -416,19 +500,21 @@ impl Lines<'_> {
     }
 
     fn source_for(&mut self, layout: &Arc<Layout>, order: Option<DateOrder>) -> usize {
-        let (sources, asked) = (&mut self.out.sources, &self.job.query.columns);
+        let sources = &mut self.out.sources;
         let known = (0..sources.len())
             .rev()
             .take(RECENT_SOURCES)
             .find(|&at| sources[at].order == order && sources[at].layout == *layout);
         known.unwrap_or_else(|| {
-            let is_wanted = asked.is_empty() || layout.columns.iter().any(|it| asked.contains(&it.name));
+            let is_wanted = self.job.query.wants(layout);
             let kinds = vec![[false; 2]; layout.columns.len()];
             sources.push(Source {
                 layout: layout.clone(),
                 order,
                 is_wanted,
+                is_bare: !layout.has_header(),
                 rows: 0,
+                times: Span::NEVER,
                 kinds,
                 zones: [false; 2],
             });
@@ -482,12 +568,19 @@ impl Lines<'_> {
         self.close_troubles(Span::ALWAYS);
         let next = Stretch::after(self.stretch.last);
         let stretch = std::mem::replace(&mut self.stretch, next);
-        self.out.index.stretches.push(Stretch { end, next_line: next_line + self.lines_skipped, ..stretch });
+        self.job.index.stretches.push(Stretch { end, next_line: next_line + self.lines_skipped, ..stretch });
     }
 }
 
-fn family_of(layout: &Layout) -> u64 {
-    let mut hasher = blake3::Hasher::new();
-    layout.columns.iter().for_each(|it| _ = hasher.update(it.name.as_bytes()).update(b"\0"));
-    u64::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().expect("a hash is longer"))
+impl Exceptions {
+    /// What a row of this time is to the follower, if its bytes have this role. Each exception serves once.
+    fn role_of(&mut self, row: Row, at: i64, role: Role) -> Role {
+        let (rows, other) = match role {
+            Role::Old => (&mut self.owed, Role::New),
+            Role::New => (&mut self.early, Role::Old),
+            Role::Hidden | Role::Retracted => return role,
+        };
+        let left = if rows.is_empty() { None } else { rows.get_mut(&(at, row.id().0 as u64)) };
+        left.filter(|it| **it > 0).map(|it| *it -= 1).map_or(role, |()| other)
+    }
 }

@@ -1,14 +1,13 @@
 //! The rows of some files, gathered and sorted.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
-use blindmesh_rows::DateOrder;
 
 use crate::columns::Columns;
-use crate::index::Orders;
 use crate::input::LoggerFile;
 use crate::once::Once;
+use crate::orders::Order;
 use crate::query::{Query, Span};
 use crate::record::Record;
 use crate::scan::{Scanned, Source};
@@ -22,7 +21,9 @@ pub struct Table<'a> {
     /// One for each file.
     pub scans: Vec<Scanned>,
     /// That of each file's dates, if they need one and it is known.
-    pub orders: Vec<Option<DateOrder>>,
+    pub orders: Vec<Option<Order>>,
+    /// The files that have no header, each with the earlier one that names its columns.
+    pub named_by: BTreeMap<usize, usize>,
     /// The files whose rows are left out.
     pub omitted: BTreeSet<usize>,
     /// Whether rows may be on the wrong side of an end of the period, for want of their zone.
@@ -40,42 +41,25 @@ struct FilePlaces {
     sources: Vec<Vec<Option<usize>>>,
 }
 
-/// The orders that each file's dates allow, a bit for each: the only one that its own do, or else those that all files of its
-/// station and columns do.
-pub fn date_orders(files: &[LoggerFile], shown: &[Option<Orders>]) -> Vec<u8> {
-    let mut of_families = HashMap::new();
-    for (file, orders) in files.iter().zip(shown).filter_map(|(file, it)| Some((file, (*it)?))) {
-        *of_families.entry((file.station(), orders.family)).or_insert(u8::MAX) &= orders.possible;
-    }
-    let possible = |file: &LoggerFile, it: Orders| match of_families[&(file.station(), it.family)] {
-        shared if shared == 0 || it.possible.is_power_of_two() => it.possible,
-        shared => shared,
-    };
-    files.iter().zip(shown).map(|(file, it)| it.map_or(0, |it| possible(file, it))).collect()
-}
-
 impl Table<'_> {
     pub fn source_of(&self, record: Record) -> &Source {
         &self.scans[record.file()].sources[record.source()]
     }
 
     fn is_live(&self, file: usize, source: &Source) -> bool {
-        (source.order.is_none() || source.order == self.orders[file]) && !self.omitted.contains(&file)
+        source.order.is_none_or(|it| Some(it) == self.orders[file].map(Order::of_dates))
+            && !self.omitted.contains(&file)
     }
 
-    /// Fails if a row that may be wanted has a date that can be read in two ways.
-    pub fn check_dates(&self) -> Result<()> {
-        for ((file, scan), order) in self.files.iter().zip(&self.scans).zip(&self.orders) {
-            if let (Some((line, text)), None) = (&scan.unordered, order)
-                && scan.sources.iter().any(|it| it.order.is_some())
-            {
-                bail!(
-                    "day and month cannot be told apart in line {line} of {}: {text}\nSay which comes first, with --dates dmy, mdy or ymd.",
-                    file.name
-                );
+    /// Notes a lack for each file that has a row which may be wanted, and whose date can be read in two ways.
+    pub fn doubt_unordered(&mut self) {
+        for (scan, _) in self.scans.iter_mut().zip(&self.orders).filter(|it| it.1.is_none()) {
+            let mut span = Span::NEVER;
+            scan.sources.iter().filter(|it| it.order.is_some()).for_each(|it| span.widen(it.times));
+            if let Some((line, text)) = scan.unordered.as_ref().filter(|_| !span.is_empty()) {
+                scan.troubles.push(Trouble { span, ..Trouble::new(What::Unordered, *line, text) });
             }
         }
-        Ok(())
     }
 
     /// Takes in the columns of the sources that have new rows, and that `is_used`.
@@ -94,11 +78,12 @@ impl Table<'_> {
             .iter()
             .enumerate()
             .flat_map(|(file, it)| it.sources.iter().enumerate().map(move |(at, it)| (file, at, it)));
-        let used = Vec::from_iter(
-            all.filter(|&(file, at, it)| it.rows > 0 && self.is_live(file, it) && is_used(file, at)),
-        );
+        let used = Vec::from_iter(all.filter(|&(file, at, it)| {
+            it.rows > 0 && it.is_wanted && self.is_live(file, it) && is_used(file, at)
+        }));
         let maps = columns.widen(&Vec::from_iter(used.iter().map(|it| it.2)), &self.query.columns)?;
         used.iter().zip(maps).for_each(|(&(file, at, _), map)| places[file].sources[at] = map);
+        self.tell_of_loans(used.iter().map(|it| it.0).collect(), notes);
         for file in BTreeSet::from_iter(used.iter().filter(|it| !it.2.layout.has_header()).map(|it| it.0)) {
             notes.warn(
                 "headerless",
@@ -129,9 +114,39 @@ impl Table<'_> {
         Ok(Places(places))
     }
 
+    /// Says what these files were read by, if that is not their own.
+    fn tell_of_loans(&self, files: BTreeSet<usize>, notes: &mut Notes) {
+        let mut told = BTreeSet::new();
+        for place in files {
+            let file = &self.files[place];
+            if let Some(order) =
+                self.orders[place].filter(|it| it.is_borrowed && told.insert((file.station(), None)))
+            {
+                let (name, order) = (&file.name, order.words());
+                let words = format!(
+                    "The dates of {name} can be read in two ways. They were read {order}, as those of its station's like files must be. --dates says otherwise."
+                );
+                notes.warn("borrowed order", words);
+            }
+            if let Some(&giver) =
+                self.named_by.get(&place).filter(|&&it| told.insert((file.station(), Some(it))))
+            {
+                let (name, giver) = (&file.name, &self.files[giver].name);
+                notes.warn(
+                    "borrowed header",
+                    format!("{name} has no header, so it was read under that of the log before it, {giver}."),
+                );
+            }
+        }
+    }
+
     /// Fails if the period has rows, and none of their headers has a column that is asked for.
     pub fn check_columns(&self) -> Result<()> {
-        let sources = self.scans.iter().flat_map(|it| &it.sources);
+        if (0..self.files.len()).any(|at| self.has_failed(at)) {
+            return Ok(());
+        }
+        let shown = self.files.iter().zip(&self.scans).filter(|it| !it.0.is_retracted);
+        let sources = shown.flat_map(|it| &it.1.sources);
         let names = BTreeSet::from_iter(sources.flat_map(|it| &it.layout.columns).map(|it| it.name.as_str()));
         if let Some(unknown) =
             self.query.columns.iter().find(|it| !names.is_empty() && !names.contains(it.as_str()))
@@ -150,15 +165,21 @@ impl Table<'_> {
         self.scans[file].troubles.iter().filter(move |it| it.span.meets(period))
     }
 
-    pub fn has_failed(&self, file: usize) -> bool {
-        self.scans[file].troubles.iter().any(|it| matches!(it.what, What::Unfetched(_)))
+    #[cfg(feature = "arrow")]
+    pub fn lacks_rows(&self, file: usize) -> bool {
+        let is_unnamed = |it: &Source| it.is_bare && !it.is_wanted && it.times.0 < i64::MAX;
+        self.troubles(file).any(Trouble::is_a_lack) || self.scans[file].sources.iter().any(is_unnamed)
     }
 
-    /// Tells of each file's troubles within some times, once for each kind.
-    pub fn tell(&self, within: impl Fn(&LoggerFile) -> Span, notes: &mut Notes) {
+    pub fn has_failed(&self, file: usize) -> bool {
+        self.scans[file].troubles.iter().any(Trouble::is_a_failure)
+    }
+
+    /// Tells of each file's troubles within some times, which go by its place, once for each kind.
+    pub fn tell(&self, within: impl Fn(usize) -> Span, notes: &mut Notes) {
         for (place, file) in self.files.iter().enumerate() {
             let mut kinds = Vec::<Trouble>::new();
-            for trouble in self.troubles(place).filter(|it| it.span.meets(within(file))) {
+            for trouble in self.troubles(place).filter(|it| it.span.meets(within(place))) {
                 match kinds.iter_mut().find(|it| it.what == trouble.what) {
                     Some(first) => first.absorb(trouble),
                     None => kinds.push(trouble.clone()),
@@ -180,23 +201,50 @@ impl Table<'_> {
 
     pub fn each_by(
         &self,
+        once: Once,
+        notes: &mut Notes,
+        visit: impl FnMut(Record) -> Result<()>,
+    ) -> Result<()> {
+        self.each_among(|_| true, once, notes, visit)
+    }
+
+    /// Tells of what [`each`](Self::each) would, from some time of each file on.
+    pub fn tell_of_rows_since(&self, firsts: &[i64], notes: &mut Notes) -> Result<()> {
+        self.each_among(|it| it.key().at >= firsts[it.file()], Once::new(self), notes, |_| Ok(()))
+    }
+
+    fn each_among(
+        &self,
+        counts: impl Fn(Record) -> bool,
         mut once: Once,
         notes: &mut Notes,
         mut visit: impl FnMut(Record) -> Result<()>,
     ) -> Result<()> {
+        // Rows with no header may be in the columns that are asked for. They are in doubt unless they only repeat others.
+        let (asks_for_columns, mut unnamed) = (!self.query.columns.is_empty(), BTreeMap::<_, bool>::new());
+        let mut emit = |it: Record| {
+            if asks_for_columns && !self.source_of(it).is_wanted {
+                *unnamed.entry(it.file()).or_default() |= it.time().is_some();
+                return Ok(());
+            }
+            visit(it)
+        };
         self.sorter.each(|it| {
-            if self.is_live(it.file(), self.source_of(it)) { once.take(it, &mut visit) } else { Ok(()) }
+            if counts(it) && self.is_live(it.file(), self.source_of(it)) {
+                once.take(it, &mut emit)
+            } else {
+                Ok(())
+            }
         })?;
-        once.finish(&mut visit, notes)
-    }
-
-    /// Tells of what [`each`](Self::each) would, from some time of each station on.
-    pub fn tell_of_rows_since(&self, first: impl Fn(&LoggerFile) -> i64, notes: &mut Notes) -> Result<()> {
-        let (mut once, firsts) = (Once::new(self), Vec::from_iter(self.files.iter().map(first)));
-        let counts =
-            |it: Record| it.key().at >= firsts[it.file()] && self.is_live(it.file(), self.source_of(it));
-        self.sorter.each(|it| if counts(it) { once.take(it, &mut |_| Ok(())) } else { Ok(()) })?;
-        once.finish(&mut |_| Ok(()), notes)
+        once.finish(&mut emit, notes)?;
+        for (file, is_timed) in unnamed {
+            let words = format!(
+                "Rows of {} were left out, since no header says whether they have those columns. Leave out --columns to see them.",
+                self.files[file].name
+            );
+            if is_timed { notes.lack("unnamed", words) } else { notes.warn("unnamed", words) }
+        }
+        Ok(())
     }
 
     pub fn reading<'a>(&'a self, record: Record<'a>, places: &'a Places) -> Reading<'a> {

@@ -24,6 +24,16 @@ pub enum What {
     LongHeader,
     /// A gap.
     Missing,
+    /// Rows that follow a gap, which may have another header for them.
+    AfterGap {
+        may_fill: bool,
+    },
+    /// The same, if a follower waits for that.
+    Withheld,
+    /// Rows whose day and month cannot be told apart.
+    Unordered,
+    /// Rows with no header, whose names are in this earlier file, which could not be read whole.
+    Unnamed(String),
     Retracted,
     Unreadable(Unreadable),
     Unfetched(String),
@@ -69,7 +79,6 @@ impl Notes {
         self.said.entry(kind).or_default().push(words);
     }
 
-    #[cfg(feature = "arrow")]
     pub(crate) fn lack(&mut self, kind: &'static str, words: String) {
         self.is_short = true;
         self.warn(kind, words);
@@ -93,6 +102,11 @@ impl Trouble {
         self.span.widen(other.span);
     }
 
+    /// Whether another try may give other rows.
+    pub fn is_a_failure(&self) -> bool {
+        matches!(self.what, What::Unfetched(_) | What::Unnamed(_))
+    }
+
     /// Whether rows are, or may be, missing from the table for it.
     pub fn is_a_lack(&self) -> bool {
         !matches!(
@@ -103,6 +117,7 @@ impl Trouble {
                 | What::Miscoded
                 | What::LongHeader
                 | What::Retracted
+                | What::AfterGap { may_fill: false }
         )
     }
 
@@ -121,12 +136,12 @@ impl Trouble {
                 ),
             ),
             What::Undated => {
-                ("undated", format!("{lines} has no date, so --since and --until cannot place it: {text}"))
+                ("undated", format!("{lines} has no date, so it cannot be placed among the others: {text}"))
             }
             What::UnsetClock => (
                 "clock",
                 format!(
-                    "{lines} is dated 2000 or before. If its clock was not set, it may belong in this period: {text}"
+                    "{lines} is dated 2000 or before. If its clock was not set, it may belong in this period, or be the latest: {text}"
                 ),
             ),
             What::Short => (
@@ -146,6 +161,28 @@ impl Trouble {
             What::Missing => {
                 ("missing", format!("{name} lacks rows after line {}, which have not arrived.", line - 1))
             }
+            What::AfterGap { .. } => (
+                "after a gap",
+                format!(
+                    "{lines} was read under the header that came before a gap. If the gap has a newer one, its columns are wrongly named."
+                ),
+            ),
+            What::Withheld => (
+                "after a gap",
+                format!(
+                    "The newest rows of {name} wait for earlier ones, which may have a new header. --stale takes them at once."
+                ),
+            ),
+            What::Unordered => (
+                "order",
+                format!(
+                    "{name} was left out, since day and month cannot be told apart in its line {line}: {text}  Say which comes first, with --dates dmy, mdy or ymd."
+                ),
+            ),
+            What::Unnamed(earlier) => (
+                "unfetched",
+                format!("{name} has no header, and {earlier}, which may have that, could not be read whole."),
+            ),
             What::LongHeader => ("headers", format!("{lines} was taken for a header. --skipped lists them.")),
             What::Retracted => return,
             What::Unreadable(why) => {
@@ -153,7 +190,7 @@ impl Trouble {
             }
             What::Unfetched(why) => ("unfetched", format!("{name} could not be read to its end: {why}")),
         };
-        notes.may_mend |= matches!(self.what, What::Unfetched(_));
+        notes.may_mend |= self.is_a_failure();
         notes.is_short |= self.is_a_lack();
         notes.warn(kind, words);
     }

@@ -308,7 +308,13 @@ fn day_and_month_are_told_apart_by_a_stations_like_files_or_by_the_user() {
     assert_eq!(Memory::of(&[("s/a", vague), ("s/b", plain)]).all().lines[1], "s,2027-03-04 10:00:00,a,1");
     for other in [("t/b", plain), ("s/b", &plain.replace(",n", ",m"))] {
         let mut memory = Memory::of(&[("s/a", vague), other]);
-        assert!(memory.rows(&Query::default()).err().unwrap().to_string().contains("--dates"));
+        let got = memory.all();
+        assert!(
+            got.is_short && got.said.contains("s/a was left out") && got.said.contains("--dates"),
+            "{}",
+            got.said
+        );
+        assert!(got.lines.len() == 2 && got.lines[1].contains("2027-04-13"), "{:?}", got.lines);
         let told = memory.rows(&Query { order: Some(DateOrder::DayFirst), ..Query::default() }).unwrap();
         assert!(told.is_short && told.lines[1].starts_with("s,2027-04-03"));
     }
@@ -417,12 +423,12 @@ fn gaps_are_told_from_a_change_of_interval_and_each_has_its_cause() {
 fn a_follower_gets_rows_that_were_held_up_and_no_copy() {
     let (mut memory, mut follower) = (Memory::of(&[("s/a", &log(0..6))]), Follower::default());
     memory.lose(0, &format!("{}{}", row(2), &row(3)[..5]));
-    assert_eq!(memory.news(&mut follower).len(), 4);
+    assert_eq!(memory.news(&mut follower).len(), 2);
     memory.listing.files[0].gaps.clear();
     memory.failing = Some(0);
     assert_eq!(memory.news(&mut follower).len(), 0);
     memory.failing = None;
-    assert_eq!(memory.news(&mut follower), ["s,2027-01-01 00:30:00,a,2", "s,2027-01-01 00:45:00,a,3"]);
+    assert_eq!(memory.news(&mut follower), memory.all().lines[3..]);
     let mut packer = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
     packer.write_all(log(0..7).as_bytes()).unwrap();
     memory.append("s/a.gz", packer.finish().unwrap());

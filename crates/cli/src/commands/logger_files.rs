@@ -1,23 +1,47 @@
 //! A reader's files, as a table of rows is told of them.
 
-use blindmesh_node::{File, Written};
+use blindmesh_node::{File, ObjectId, ReadError, Reader, RetractedFile, Written};
 pub use blindmesh_rows::is_no_text;
 use blindmesh_table::{Gap, LoggerFile, Version};
 
-pub fn describe(
-    name: String,
-    Written { file, cuts, gaps }: Written,
-    is_retracted: bool,
-) -> (LoggerFile, File) {
+/// A file that is shown. It `follows` the one that had its name before it.
+pub async fn describe(file: &File, follows: Option<ObjectId>) -> Result<(LoggerFile, File), ReadError> {
+    let (described, written) = as_written(file.stat().name.clone(), file.as_written().await?);
+    Ok((LoggerFile { follows: follows.map(|it| it.to_string()), ..described }, written))
+}
+
+/// The retracted files that bear on these files of one station. See [`Reader::retracted_files`].
+pub async fn retracted_beside(
+    reader: &Reader,
+    station: &str,
+    shown: Vec<&File>,
+    is_one_of_them: impl Fn(&str) -> bool,
+) -> Result<Vec<(LoggerFile, File)>, ReadError> {
+    let describe = |RetractedFile { written, settled_by, spares }| {
+        let (described, file) = as_written(written.file.stat().name.clone(), written);
+        let (settled_by, spares) = (settled_by.to_string(), spares.iter().map(ToString::to_string).collect());
+        (LoggerFile { is_retracted: true, settled_by, spares, ..described }, file)
+    };
+    let all = reader.retracted_files(station, shown.into_iter(), is_one_of_them).await?;
+    Ok(all.into_iter().map(describe).filter(|it| !is_no_text(&it.0.name)).collect())
+}
+
+fn as_written(name: String, Written { file, cuts, gaps }: Written) -> (LoggerFile, File) {
     let stat = file.stat();
     let (key, fingerprint) = (stat.file.unwrap_or(stat.id).to_string(), hex::encode(stat.fingerprint));
     let gaps = gaps.into_iter().map(|(bytes, ends_in_a_line)| Gap { bytes, ends_in_a_line }).collect();
     let outside = file.lines_outside_period();
     let version = Version { key, fingerprint, size: stat.size };
-    (LoggerFile { name, version, time_ns: stat.time_ns, gaps, cuts, is_retracted, outside }, file)
+    (LoggerFile { name, version, time_ns: stat.time_ns, gaps, cuts, outside, ..LoggerFile::default() }, file)
 }
 
 /// Whether a file begins with all of an earlier version.
-pub async fn goes_on_from(file: &File, earlier: &Version) -> Result<bool, blindmesh_node::ReadError> {
+pub async fn goes_on_from(file: &File, earlier: &Version) -> Result<bool, ReadError> {
     file.has_ended_at(earlier.size, |it, _| hex::encode(it) == earlier.fingerprint).await
+}
+
+/// The other way round.
+#[cfg(feature = "full")]
+pub async fn leads_to(file: &File, longer: Version) -> Result<bool, ReadError> {
+    file.leads_to(longer.size, move |it| hex::encode(it) == longer.fingerprint).await
 }

@@ -53,6 +53,10 @@ pub struct Failure {
     pub is_lack: bool,
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("the node stopped before this was done: see its log, and start it with `blindmesh run`")]
+struct Stopped;
+
 /// The input of a call. Nothing need leave before [`flush`](Self::flush).
 pub struct Sender {
     socket: BufWriter<Stream>,
@@ -124,6 +128,33 @@ impl Client {
             if !self.is_running() {
                 *self = Self::open(folder)?;
             }
+        }
+    }
+
+    /// The same for a follower, which also begins again if the node stops, or fails in a way that `may_pass`.
+    pub fn following<T>(
+        mut self,
+        folder: &Folder,
+        may_pass: fn(&Failure) -> bool,
+        mut work: impl FnMut(&Self) -> Result<T>,
+    ) -> Result<T> {
+        let (mut backoff, mut said) = (WHILE_BUSY, String::new());
+        loop {
+            let words = match self.giving_way(folder, &mut work) {
+                Err(error) if error.is::<Stopped>() => {
+                    "The node has stopped. This goes on without it.".to_owned()
+                }
+                Err(error) if error.downcast_ref().is_some_and(may_pass) => {
+                    format!("This will be tried again: {error}")
+                }
+                outcome => return outcome,
+            };
+            if std::mem::replace(&mut said, words) != said {
+                remark(printable(&said))?;
+            }
+            drop(self);
+            thread::sleep(backoff.fail());
+            self = Self::open(folder)?;
         }
     }
 
@@ -393,12 +424,12 @@ fn parse<R: DeserializeOwned>(json: &[u8]) -> Result<R> {
     serde_json::from_slice(json).context(frame::out_of_step())
 }
 
-pub(super) fn cut(error: io::Error) -> anyhow::Error {
+pub fn cut(error: io::Error) -> anyhow::Error {
     match error.kind() {
         io::ErrorKind::WouldBlock | io::ErrorKind::TimedOut => {
             anyhow!("the node does not answer: is it frozen, or overloaded?")
         }
         io::ErrorKind::InvalidInput | io::ErrorKind::InvalidData => error.into(),
-        _ => anyhow!("the node stopped before this was done: see its log, and start it with `blindmesh run`"),
+        _ => Stopped.into(),
     }
 }

@@ -17,7 +17,7 @@ use blindmesh_node::Node;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub use client::{Client, Failure, LOOK_FOR_RUN, Receiver, Sender, relay_failure};
+pub use client::{Client, Failure, LOOK_FOR_RUN, Receiver, Sender, cut, relay_failure};
 pub use frame::CHUNK_BYTES;
 pub(crate) use host::StandIn;
 pub use host::{Close, GoOnline, Hold};

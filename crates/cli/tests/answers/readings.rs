@@ -151,8 +151,10 @@ fn what_is_left_out_is_named_and_a_failure_leaves_the_last_output_as_it_was() ->
 
     fs::write(&output, "the last")?;
     let to_file = ["gateway-0/vague", "-o", output.to_str().unwrap()];
-    let (code, _, said) = numbers(laptop, &to_file)?;
-    assert!(code == 1 && said.contains("--dates") && fs::read(&output)? == b"the last", "{said}");
+    let (code, _, said) = numbers(laptop, &[&to_file[..], &["--columns=Level"]].concat())?;
+    assert!(code == 1 && said.contains("no column") && fs::read(&output)? == b"the last", "{said}");
+    let (code, kept, said) = numbers(laptop, &["gateway-0/vague"])?;
+    assert!(code == UNHEALTHY && kept.is_empty() && said.contains("--dates"), "{said}");
     assert_eq!(numbers(laptop, &[&to_file[..], &["--dates", "dmy"]].concat())?, plainly(0..0));
     assert_eq!(fs::read_to_string(&output)?, "station,time,file,number\ngateway-0,2027-04-03,vague.csv,1\n");
     for (args, code) in

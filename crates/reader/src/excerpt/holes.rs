@@ -11,7 +11,7 @@ use super::outline::Outline;
 use super::source::{NoShortcut, Source, Tried, batches_at, head_at};
 use crate::catalog::Arrival;
 use crate::catalog::indexer::describe;
-use crate::whole::{Fate, Hole, Log, all_holes, doubts_about};
+use crate::whole::{Fate, Hole, Log, all_holes, doubts_about, lacks_any};
 use crate::{Absence, Doubt};
 
 /// The batches at some positions. It notes what else it is asked for.
@@ -22,11 +22,21 @@ struct Sampled {
     has_missed_a_capsule: Mutex<bool>,
 }
 
+/// What a log lacks.
+#[derive(Default)]
+pub(super) struct Holes {
+    /// Those about what will not come.
+    pub doubts: Vec<Doubt>,
+    /// Whether any of its files may have a gap.
+    pub are_any: bool,
+    pub may_fill: bool,
+}
+
 /// What the log lacks that has these runs, of objects and of losses.
 pub(crate) async fn holes_among(source: &dyn Source, producer: MachineId, runs: &[Run]) -> Tried<Vec<Doubt>> {
     let (of_losses, of_objects): (Vec<_>, Vec<_>) = runs.iter().partition(|run| run.is_of_losses());
     let (log, _) = super::log::Log::outline(source, producer, &of_objects, None).await?;
-    holes_of(source, &log, &of_losses).await
+    Ok(holes_of(source, &log, &of_losses).await?.doubts)
 }
 
 /// `of_losses` are its runs of losses, as the archives gave them.
@@ -34,7 +44,7 @@ pub(super) async fn holes_of(
     source: &dyn Source,
     whole: &super::log::Log,
     of_losses: &[Run],
-) -> Tried<Vec<Doubt>> {
+) -> Tried<Holes> {
     let (roster, producer) = (source.roster(), whole.producer);
     // Accounts have no objects, so the sides of a fork would pass for twins.
     let outline = Outline::knowing(source, producer, Vec::new(), Vec::new()).keeping_twins();
@@ -49,6 +59,9 @@ pub(super) async fn holes_of(
     runs.retain(|run| !whole.is_all_suspect(run));
     loop {
         let mut holes = all_holes(&log, (roster, producer), &runs, &[], &[]);
+        let of_objects = Vec::from_iter(runs.iter().copied().filter(|run| !run.is_of_losses()));
+        let (are_any, may_fill) =
+            (!holes.is_empty() || lacks_any(&log, &of_objects), holes.iter().any(|it| it.fate.may_fill()));
         let (missed, has_missed_a_capsule) =
             (std::mem::take(log.missed.get_mut()), log.has_missed_a_capsule.get_mut());
         if std::mem::take(has_missed_a_capsule) && missed.is_empty() {
@@ -60,13 +73,9 @@ pub(super) async fn holes_of(
                 if it.is_written_off(roster, producer) { Absence::WrittenOff } else { it.fate.absence() }
             };
             // Positions tell what came first only where no runs lie side by side.
-            return Ok(doubts_about(
-                roster,
-                producer,
-                if whole.has_twins { &[] } else { &runs },
-                &holes,
-                why,
-            ));
+            let doubts =
+                doubts_about(roster, producer, if whole.has_twins { &[] } else { &runs }, &holes, why);
+            return Ok(Holes { doubts, are_any, may_fill });
         }
         let fetches =
             Vec::from_iter(missed.iter().map(|&position| all_at(source, producer, &runs, position)));

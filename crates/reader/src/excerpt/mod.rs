@@ -57,6 +57,8 @@ pub(crate) struct Excerpt {
     folded: Mutex<HashMap<ObjectId, Folded>>,
     /// It is empty unless rows were wanted.
     pub in_period: Mutex<rows::InPeriod>,
+    /// The prefixes of the stations whose logs have holes that may yet fill.
+    pub backlogged: Mutex<HashSet<String>>,
 }
 
 impl Excerpt {
@@ -67,6 +69,7 @@ impl Excerpt {
             suspect: RwLock::default(),
             folded: Mutex::default(),
             in_period: Mutex::default(),
+            backlogged: Mutex::default(),
         })
     }
 

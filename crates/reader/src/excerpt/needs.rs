@@ -65,6 +65,7 @@ pub(super) struct Knowledge {
     pub holes: Doubts,
     pub in_period: InPeriod,
     pub has_deltas: bool,
+    pub may_have_gaps: bool,
 }
 
 #[derive(Default)]
@@ -130,7 +131,9 @@ impl Knowledge {
         let start = own(prefix).split('~').next().unwrap_or_default();
         let stretches = self.those(|unread| match unread.sheet() {
             Some(sheet) if self.logs[&unread.producer].knows_row_times => {
+                // A gap may have rows of any time, and only the parts on both sides show it.
                 sheet.summary.may_have_rows_of(period)
+                    || self.may_have_gaps && sheet.summary.has_prefix(start)
             }
             sheet => sheet.is_none_or(|it| it.summary.has_prefix(start)),
         });
@@ -140,7 +143,7 @@ impl Knowledge {
         }
         // Such a file is needed whole. One that has had only other names so far may yet be moved under the prefix.
         let (mut names, mut keys, mut strangers) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
-        for file in self.in_period.0.values().filter(|it| !it.inside.is_empty()) {
+        for file in self.in_period.0.values().filter(|it| it.may_have_rows()) {
             if file.names.iter().any(|it| it.starts_with(start)) {
                 names.extend(file.names.iter().cloned());
                 keys.extend(file.key);

@@ -20,9 +20,17 @@ pub(super) struct FileInPeriod {
     /// Without the station's.
     pub names: BTreeSet<String>,
     /// The bytes that may have rows of it.
-    pub inside: Vec<Range<u64>>,
+    inside: Vec<Range<u64>>,
     /// The rest, each with how many lines it has.
     outside: Vec<(Range<u64>, u64)>,
+    /// Whether some bytes before its end are in neither, and may not have arrived.
+    has_a_gap: bool,
+}
+
+impl FileInPeriod {
+    pub fn may_have_rows(&self) -> bool {
+        self.has_a_gap || !self.inside.is_empty()
+    }
 }
 
 impl InPeriod {
@@ -52,9 +60,17 @@ impl InPeriod {
         }
     }
 
+    /// For a station whose log has holes.
+    pub(super) fn find_gaps(&mut self) {
+        for file in self.0.values_mut() {
+            let known = RangeSet::from_iter(file.outside.iter().map(|it| it.0.clone()));
+            file.has_a_gap = known.last().is_some_and(|last| last.start > 0);
+        }
+    }
+
     /// Whether a file has no row of the period. The excerpt may then lack some of it.
     pub fn leaves_out(&self, file: ObjectId) -> bool {
-        self.0.get(&file).is_some_and(|it| it.inside.is_empty())
+        self.0.get(&file).is_some_and(|it| !it.may_have_rows())
     }
 }
 

@@ -102,6 +102,9 @@ pub(crate) async fn excerpt_station(
             excerpt.join(producer, pairs).await?;
         }
         station.unfold_loose_joints().await?;
+        if known.may_have_gaps {
+            known.in_period.find_gaps();
+        }
         (known, needs) = station.judge(known, want).await?;
         if needs.stretches.is_empty() && needs.may_be_folded {
             return Err(NoShortcut::Unproved("no sheet has an object that is needed"));
@@ -144,6 +147,7 @@ impl Station<'_> {
             holes: Doubts::default(),
             in_period: InPeriod::default(),
             has_deltas: false,
+            may_have_gaps: false,
         };
         for Producer { id, runs, root } in producers {
             if root.iter().flat_map(Root::pointers).any(|it| it.summary.may_be_shifted) {
@@ -151,7 +155,11 @@ impl Station<'_> {
             }
             let (of_losses, of_objects): (Vec<_>, Vec<_>) = runs.iter().partition(|run| run.is_of_losses());
             let (log, reading) = Log::outline(self.source, *id, &of_objects, root.as_ref()).await?;
-            known.holes.extend(holes_of(self.source, &log, &of_losses).await?);
+            let holes = holes_of(self.source, &log, &of_losses).await?;
+            known.holes.extend(holes.doubts);
+            known.may_have_gaps |= holes.are_any;
+            let station = || self.source.roster().station_of(*id).name.prefix();
+            self.excerpt.backlogged.lock().extend(holes.may_fill.then(station));
             self.excerpt.add(comebacks_in(self.source, *id, &of_losses).await?, &[]).await?;
             self.excerpt.distrust(log.suspect.keys().copied());
             known.logs.insert(*id, log);

@@ -1,6 +1,6 @@
 //! Every file that has ever had certain names, for a reader of rows. No listing is asked, so nothing is folded or merged.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use blindmesh_seal::ObjectId;
@@ -20,8 +20,18 @@ const PAGES_AT_ONCE: usize = 4;
 struct Found {
     /// Each with the id of its last part, and whether it is listed.
     files: Vec<(ObjectId, bool, Answer<Layout>)>,
-    /// Those of the names that read as nothing.
+    /// For the id of each file, that of the one which had its name before it.
+    follows: Vec<(ObjectId, ObjectId)>,
+    /// Those of the names that read as nothing, and of the versions that are left out.
     doubts: Doubts,
+}
+
+/// A file that has had a wanted name.
+pub struct FormerFile {
+    /// With its doubts.
+    pub file: Answer<File>,
+    /// The [id](crate::Stat::file) of the file that had that name before it, or of that object if it did not grow.
+    pub follows: Option<ObjectId>,
 }
 
 impl Reader {
@@ -34,9 +44,9 @@ impl Reader {
         prefix: &str,
         is_wanted: impl Fn(&str) -> bool,
         known: &Doubts,
-    ) -> Result<Answer<Vec<Answer<File>>>> {
+    ) -> Result<Answer<Vec<FormerFile>>> {
         let (mut all, mut seen, mut doubts) = (Vec::new(), BTreeSet::new(), Doubts::default());
-        let mut pages = Vec::new();
+        let (mut pages, mut follows) = (Vec::new(), BTreeMap::new());
         let mut names = self.names_after(prefix, None).await?;
         while let Some(last) = names.last().cloned() {
             pages.push((self.at(&last), Arc::<[_]>::from_iter(names.into_iter().filter(|it| is_wanted(it)))));
@@ -57,6 +67,7 @@ impl Reader {
         while let Some((found, reader)) = pages.next().await {
             let found = found?;
             doubts.extend(found.doubts);
+            found.follows.into_iter().for_each(|(file, before)| _ = follows.entry(file).or_insert(before));
             for (_, is_listed, mut file) in found.files.into_iter().filter(|(id, ..)| seen.insert(*id)) {
                 let id = file.value.stat.file.unwrap_or(file.value.stat.id);
                 if reader.view().is_some_and(|it| it.excerpt.in_period.lock().leaves_out(id)) {
@@ -65,22 +76,31 @@ impl Reader {
                     file.doubts = file.value.confirmed(file.doubts, &reader).await;
                 }
                 file.doubts = file.doubts.only(|it| !it.is_of_repeated_rows());
-                all.push(file.map(|layout| File::new(&reader, layout)));
+                all.push((id, file.map(|layout| File::new(&reader, layout))));
             }
         }
-        Ok(Answer { value: all, doubts })
+        let all = all.into_iter().map(|(id, file)| FormerFile { file, follows: follows.get(&id).copied() });
+        Ok(Answer { value: all.collect(), doubts })
     }
 }
 
 impl Files<'_> {
     fn add_files_of(self, name: &str, known: &Doubts, found: &mut Found) -> Result<()> {
         let Self { snapshot, visibility } = self;
-        let mut versions = Vec::from_iter(self.aside(name)?);
+        let (mut versions, mut suspects) = (Vec::from_iter(self.aside(name)?), Vec::new());
         each_version(name, snapshot, visibility, |it| {
+            suspects.extend(visibility.awaits_a_decision(&it).then(|| it.clone()));
             versions.extend(Some(it).filter(|it| self.is_trusted(it) && !is_merged(it)));
             Ok(true)
         })?;
-        let mut is_resolved = false;
+        for suspect in suspects {
+            // An empty part, as a renaming leaves, hides no row.
+            if suspect.details.size > 0 || self.has_undecided_rows_after(&suspect, Some(0))? {
+                found.doubts.extend([Doubt::Flaw(name.to_owned(), Flaw::SuspectVersions)]);
+                break;
+            }
+        }
+        let (mut is_resolved, mut before) = (false, None);
         for version in versions.into_iter().rev() {
             let (end, place) = self.follow_past_markers(version)?;
             let listed = place.name(&end).map(|name| resolve(&name, Which::Latest, snapshot, visibility));
@@ -90,6 +110,8 @@ impl Files<'_> {
             is_resolved = is_listed && place.name(&end).as_deref() == Some(name);
             let choice = if is_listed { listed } else { unlisted(&end, self)? };
             if let Some(choice) = choice {
+                let id = id_of(&end);
+                found.follows.extend(before.replace(id).filter(|&it| it != id).map(|it| (id, it)));
                 found.files.push((choice.last().key.id, is_listed, choice.read(known)?.map(|it| it.layout)));
             }
         }

@@ -140,6 +140,7 @@ impl Flaw {
             | Self::LaterUnfinished(_)
             | Self::LaterNotKept
             | Self::LaterSuspect
+            | Self::SuspectVersions
             | Self::Suspect => Weight::Real,
         }
     }

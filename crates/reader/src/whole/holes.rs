@@ -116,6 +116,10 @@ pub enum Untold {
 }
 
 impl Fate {
+    pub fn may_fill(self) -> bool {
+        matches!(self, Self::Backlog | Self::HeldUp)
+    }
+
     pub fn absence(self) -> Absence {
         match self {
             Self::Backlog | Self::Abandoned => Absence::Abandoned,
@@ -178,6 +182,12 @@ pub(crate) fn all_holes(
         }
     }
     holes
+}
+
+/// Whether something that was saved before the end of these runs of objects is in none of them, or may be.
+pub(crate) fn lacks_any(log: &impl Log, runs: &[Run]) -> bool {
+    let outboxes = Outboxes::of(log, runs);
+    outboxes.gaps().next().is_some() || LastWords::of(log, runs, &outboxes).may_lack_any()
 }
 
 /// Whether two cards, or copies of one, saved under the first release, which has no eras. One must have ended under it.
@@ -394,9 +404,11 @@ impl Losses {
     pub fn lacks_any(&self, producer: MachineId) -> bool {
         let mut runs = self.logs.trusted_runs(producer);
         runs.retain(|run| !run.is_of_losses());
-        let log = Listed(self, producer);
-        let outboxes = Outboxes::of(&log, &runs);
-        outboxes.gaps().next().is_some() || LastWords::of(&log, &runs, &outboxes).may_lack_any()
+        lacks_any(&Listed(self, producer), &runs)
+    }
+
+    pub fn has_backlog(&self, producer: MachineId) -> bool {
+        self.lacks_any(producer) && self.log_of(producer).1.iter().any(|it| it.fate.may_fill())
     }
 
     /// A producer's runs, and their holes.

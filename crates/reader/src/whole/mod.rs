@@ -42,7 +42,7 @@ pub use self::doubt::{Absence, Absent, Doubt, Doubts, Fold};
 use self::fetch::{Fetcher, Missed};
 use self::holes::Losses;
 pub use self::holes::Untold;
-pub(crate) use self::holes::{Fate, Hole, Log, all_holes, doubts_about};
+pub(crate) use self::holes::{Fate, Hole, Log, all_holes, doubts_about, lacks_any};
 pub(crate) use self::lazy::Heard;
 use self::missed::MissedRuns;
 use self::roll_call::RollCalls;
@@ -322,6 +322,13 @@ impl Checker {
         producers_under(&self.store.roster(), self.store.id(), prefix)
             .into_iter()
             .any(|it| self.losses.lacks_any(it))
+    }
+
+    /// Whether it may yet come.
+    pub fn has_backlog_under(&self, prefix: &str) -> bool {
+        producers_under(&self.store.roster(), self.store.id(), prefix)
+            .into_iter()
+            .any(|it| self.losses.has_backlog(it))
     }
 
     /// What an admin could write off under this prefix.

@@ -20,6 +20,8 @@ use crate::query::Query;
 const BATCH_BYTES: usize = 4 << 20;
 /// Parquet holds a group of rows in memory until it is whole.
 const GROUP_BYTES: usize = 48 << 20;
+/// Even an empty dictionary takes about 70 kB, which counts against a group. So a wider table has none for its loggers' columns.
+const MOST_DICTIONARIES: usize = 256;
 
 pub struct Parquet<W: Write + Send> {
     batch: Batch,
@@ -53,6 +55,9 @@ impl<W: Write + Send> Parquet<W> {
         let batch = Batch::new(schema_of(columns, query)?);
         let properties = WriterProperties::builder()
             .set_compression(Compression::SNAPPY)
+            .set_dictionary_enabled(columns.all.len() <= MOST_DICTIONARIES)
+            .set_column_dictionary_enabled("station".into(), true)
+            .set_column_dictionary_enabled("file".into(), true)
             .set_column_dictionary_enabled("time".into(), false)
             .set_column_encoding("time".into(), Encoding::DELTA_BINARY_PACKED);
         Ok(Self {

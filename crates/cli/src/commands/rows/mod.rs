@@ -14,7 +14,8 @@ use anyhow::{Context as _, Result};
 use blindmesh_node::Shortcuts;
 use blindmesh_platform::WholeFile;
 use blindmesh_table::{
-    Bound, Dataset, DateOrder, Encoding, Follower, Format, Listing, Notes, Output, Query, Session, Zone,
+    Bound, Dataset, DateOrder, Encoding, Follower, Format, Listing, NeedsEveryFile, Notes, Output, Query,
+    Session, Zone,
 };
 
 use self::remote::Remote;
@@ -172,20 +173,17 @@ impl Args {
 
     /// Once a table has been written, it returns whether that is whole.
     fn write(&self, mut output: Output, session: &mut Session, context: &Context) -> Result<Result<()>> {
-        let mut follower = None::<Follower>;
+        let last = self.last.map(|it| it as usize);
+        let mut follower = Follower::new(last, self.stale.demand().takes_what_is_at_hand());
         let verdict = self.each_listing(context, |listing, mesh| {
-            let notes = match (&mut follower, self.last) {
-                (Some(follower), _) => session.news(follower, listing, mesh, &mut output),
-                (None, _) if self.gaps => session.gaps(listing, mesh, &mut output),
-                (None, _) if self.skipped => session.skipped(listing, mesh, &mut output),
-                (None, Some(count)) => session.last(count as usize, listing, mesh, &mut output),
-                (None, None) if self.follow => {
-                    session.news(follower.insert(Follower::default()), listing, mesh, &mut output)
-                }
-                (None, None) => session.rows(listing, mesh, &mut output),
+            let notes = match last {
+                _ if self.follow => session.news(&mut follower, listing, mesh, &mut output),
+                _ if self.gaps => session.gaps(listing, mesh, &mut output),
+                _ if self.skipped => session.skipped(listing, mesh, &mut output),
+                Some(count) => session.last(count, listing, mesh, &mut output),
+                None => session.rows(listing, mesh, &mut output),
             };
             session.remember();
-            follower.get_or_insert_with(|| Follower::of(&listing.files));
             output.flush().and(notes)
         })?;
         output.finish().map(|()| verdict)
@@ -226,19 +224,19 @@ impl Args {
         let shortcuts = if self.gaps { Shortcuts::None } else { self.stale.shortcuts() };
         // A follower and a dataset remember which files there were.
         let period = self.query()?.written_period().filter(|_| !self.follow && self.folder().is_none());
-        let files = Files { pattern: self.pattern.clone(), period, demand, shortcuts, follow: self.follow };
-        let mut run = |client: &Client| {
+        let mut run = |client: &Client, period: Option<(i64, i64)>| {
+            let files =
+                Files { pattern: self.pattern.clone(), period, demand, shortcuts, follow: self.follow };
             client.go_online()?;
             let (asks, replies) = client.converse(&files)?;
-            let mut remote = Remote { asks, replies, shows_progress: !self.follow };
+            let mut remote =
+                Remote { asks, replies, shows_progress: !self.follow, is_of_a_period: period.is_some() };
             loop {
                 let (listing, mut said, refusal) = remote.listing()?;
                 let mut is_short = false;
                 if let Some(listing) = listing {
                     match &last {
-                        Some((earlier, its_notes)) if earlier.files == listing.files => {
-                            said.extend(its_notes.clone())
-                        }
+                        Some((earlier, its_notes)) if *earlier == listing => said.extend(its_notes.clone()),
                         _ => {
                             let notes = take(&listing, &mut remote)?;
                             said.extend(notes.lines());
@@ -259,8 +257,14 @@ impl Args {
                 }
             }
         };
-        let mut client = context.client()?;
-        if self.follow { client.giving_way(&context.folder, run) } else { run(&client) }
+        let client = context.client()?;
+        if self.follow {
+            return client.following(&context.folder, |it| it.is_lack, |client| run(client, None));
+        }
+        match run(&client, period) {
+            Err(error) if error.is::<NeedsEveryFile>() => run(&client, None),
+            outcome => outcome,
+        }
     }
 }
 

@@ -1,6 +1,5 @@
 //! The command's end of its conversation with the node.
 
-use std::io;
 use std::ops::Range;
 
 use anyhow::{Result, ensure};
@@ -8,7 +7,7 @@ use blindmesh_table::{Listing, Mesh, Piece, Version};
 use indicatif::ProgressBar;
 
 use super::serve::{Ask, PAGE_FILES, Reply};
-use crate::local::{Failure, Receiver, Sender};
+use crate::local::{Failure, Receiver, Sender, cut};
 use crate::output;
 
 /// The node, for the length of one call.
@@ -16,6 +15,7 @@ pub struct Remote {
     pub asks: Sender,
     pub replies: Receiver<Reply>,
     pub shows_progress: bool,
+    pub is_of_a_period: bool,
 }
 
 impl Remote {
@@ -25,9 +25,16 @@ impl Remote {
         loop {
             match self.replies.expect()? {
                 Reply::Page(page) => files.extend(page),
-                Reply::Listed { is_listed, backlogged, with_losses, warnings, refusal } => {
+                Reply::Listed { is_listed, backlogged, with_losses, unsure, warnings, refusal } => {
+                    let is_of_a_period = self.is_of_a_period;
                     return Ok((
-                        is_listed.then_some(Listing { files, backlogged, with_losses }),
+                        is_listed.then_some(Listing {
+                            files,
+                            backlogged,
+                            with_losses,
+                            unsure,
+                            is_of_a_period,
+                        }),
                         warnings,
                         refusal,
                     ));
@@ -37,21 +44,33 @@ impl Remote {
         }
     }
 
-    pub fn ask(&mut self, ask: &Ask) -> io::Result<()> {
-        self.asks.message(ask).and_then(|()| self.asks.flush())
+    pub fn ask(&mut self, ask: &Ask) -> Result<()> {
+        self.asks.message(ask).and_then(|()| self.asks.flush()).map_err(cut)
     }
-}
 
-impl Mesh for Remote {
-    fn go_on_from(&mut self, asked: &[(usize, Version)]) -> Result<Vec<bool>> {
+    fn compare(
+        &mut self,
+        asked: &[(usize, Version)],
+        how: fn(Vec<(usize, Version)>) -> Ask,
+    ) -> Result<Vec<bool>> {
         let mut all = Vec::new();
         for page in asked.chunks(PAGE_FILES) {
-            self.ask(&Ask::GoOn(page.to_vec()))?;
+            self.ask(&how(page.to_vec()))?;
             let Reply::GoOn(answers) = self.replies.expect()? else { break };
             all.extend(answers);
         }
         ensure!(all.len() == asked.len(), "the node answered what was not asked");
         Ok(all)
+    }
+}
+
+impl Mesh for Remote {
+    fn go_on_from(&mut self, asked: &[(usize, Version)]) -> Result<Vec<bool>> {
+        self.compare(asked, Ask::GoOn)
+    }
+
+    fn lead_to(&mut self, asked: &[(usize, Version)]) -> Result<Vec<bool>> {
+        self.compare(asked, Ask::LeadTo)
     }
 
     fn read(&mut self, wanted: &[(usize, Vec<Range<u64>>)], take: &mut dyn FnMut(Piece)) -> Result<()> {

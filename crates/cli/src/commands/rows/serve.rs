@@ -1,23 +1,24 @@
 //! `rows`, the node's side: listing every file that has ever matched, and sending what the command wants of those.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Instant;
 
 use anyhow::{Context as _, Result, ensure};
-use blindmesh_node::{Demand, Doubt, Doubts, File, Flaw, Node, Reader, Shortcuts, Step, Want};
+use blindmesh_node::{Demand, Doubt, Doubts, File, Flaw, FormerFile, Node, Reader, Shortcuts, Step, Want};
 use blindmesh_table::{LoggerFile, Version};
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use crate::commands::get::wait_for_news;
-use crate::commands::logger_files::{describe, goes_on_from, is_no_text};
+use crate::commands::logger_files::{describe, goes_on_from, is_no_text, leads_to, retracted_beside};
 use crate::local::{Call, Caller, Output};
 use crate::output::count;
 use crate::selection::Selection;
 
 pub const PAGE_FILES: usize = 16_384;
 const PREFIXES_AT_ONCE: usize = 12;
+const TRIAL_FILE: &str = "blindmesh-release.txt";
 
 #[derive(Serialize, Deserialize)]
 pub struct Files {
@@ -38,6 +39,7 @@ pub enum Reply {
         is_listed: bool,
         backlogged: BTreeSet<String>,
         with_losses: BTreeSet<String>,
+        unsure: BTreeSet<String>,
         warnings: Vec<String>,
         /// Why the answer is not whole.
         refusal: Option<String>,
@@ -49,6 +51,8 @@ pub enum Reply {
 #[derive(Serialize, Deserialize)]
 pub enum Ask {
     GoOn(Vec<(usize, Version)>),
+    /// It has the same reply.
+    LeadTo(Vec<(usize, Version)>),
     /// A stream of bytes follows for each file. One can fail, and the rest go on.
     Read(Vec<(usize, Vec<Range<u64>>)>),
     /// A follower is then sent the next listing.
@@ -118,11 +122,13 @@ impl Call for Files {
 async fn find(reader: &Reader, selection: &Selection, known: &Doubts) -> Result<Found> {
     let mut found = Found::default();
     let prefixes = selection.prefixes(reader);
-    let lists =
-        prefixes.iter().map(|it| reader.every_file(it, |name| selection.has_name(name), known).boxed());
+    // No logger wrote the file by which a release proves itself.
+    let is_wanted =
+        |name: &str| selection.has_name(name) && name.split_once('/').is_none_or(|it| it.1 != TRIAL_FILE);
+    let lists = prefixes.iter().map(|it| reader.every_file(it, is_wanted, known).boxed());
     for list in stream::iter(Vec::from_iter(lists)).buffered(PREFIXES_AT_ONCE).try_collect::<Vec<_>>().await?
     {
-        for file in list.tell(&mut found.doubts) {
+        for FormerFile { file, follows } in list.tell(&mut found.doubts) {
             let mut doubts = Doubts::default();
             let file = file.tell(&mut doubts);
             let name = &file.stat().name;
@@ -133,15 +139,27 @@ async fn find(reader: &Reader, selection: &Selection, known: &Doubts) -> Result<
                 found
                     .doubts
                     .extend(doubts.only(|it| !matches!(it, Doubt::Flaw(_, Flaw::Gap(_) | Flaw::HalfRow(_)))));
-                found.files.push(describe(name.clone(), file.as_written().await?, false));
+                found.files.push(describe(&file, follows).await?);
             }
         }
     }
-    for station in found.stations() {
-        let retracted = reader.retracted_files(&format!("{station}/")).await?;
-        found.files.extend(retracted.into_iter().map(|it| describe(it.file.stat().name.clone(), it, true)));
+    let (mut by_station, mut retracted) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+    for (described, file) in &found.files {
+        by_station
+            .entry(described.name.split_inclusive('/').next().unwrap_or_default())
+            .or_default()
+            .push(file);
     }
+    for (station, shown) in by_station {
+        retracted.extend(retracted_beside(reader, station, shown, is_wanted).await?);
+    }
+    found.files.extend(retracted);
     Ok(found)
+}
+
+/// Whether a listing may lack files, or their ends, that another will have.
+fn may_pass(doubt: &Doubt) -> bool {
+    doubt.is_real() && matches!(doubt.code(), "behind" | "sealed" | "damaged" | "uninvited")
 }
 
 impl Found {
@@ -164,8 +182,30 @@ impl Found {
             self.stations().into_iter().filter(|it| have(format!("{it}/"))).collect()
         };
         let has_losses = |prefix: String| known.under(&[prefix]).iter().any(|it| it.code() == "lost");
-        let backlogged = stations_that(&|prefix| reader.has_holes_under(&prefix) && !has_losses(prefix));
-        Reply::Listed { is_listed, backlogged, with_losses: stations_that(&has_losses), warnings, refusal }
+        // What is suspect comes if an admin vouches for it.
+        let has_suspects = |prefix: &str| {
+            let is_of_it = |it: &Doubt| matches!(it, Doubt::Flaw(name, _) if name.starts_with(prefix));
+            self.doubts.iter().any(|it| it.code() == "suspect" && is_of_it(it))
+        };
+        let backlogged = stations_that(&|prefix| {
+            has_suspects(&prefix)
+                || if has_losses(prefix.clone()) {
+                    reader.has_backlog_under(&prefix)
+                } else {
+                    reader.has_holes_under(&prefix)
+                }
+        });
+        let passing = known.only(may_pass);
+        let unsure = reader.folders().into_iter().filter(|it| !passing.under(&[it.prefix()]).is_empty());
+        let unsure = unsure.map(|it| it.as_str().to_owned()).collect();
+        Reply::Listed {
+            is_listed,
+            backlogged,
+            with_losses: stations_that(&has_losses),
+            unsure,
+            warnings,
+            refusal,
+        }
     }
 
     async fn answer(&self, reader: &Reader, Caller { input, output, .. }: &mut Caller) -> Result<()> {
@@ -178,6 +218,13 @@ impl Found {
                     let mut answers = Vec::new();
                     for (place, earlier) in asked {
                         answers.push(goes_on_from(&file(place)?, &earlier).await?);
+                    }
+                    output.message(&Reply::GoOn(answers)).await?;
+                }
+                Some(Ask::LeadTo(asked)) => {
+                    let mut answers = Vec::new();
+                    for (place, longer) in asked {
+                        answers.push(leads_to(&file(place)?, longer).await?);
                     }
                     output.message(&Reply::GoOn(answers)).await?;
                 }

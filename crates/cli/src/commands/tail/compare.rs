@@ -16,7 +16,7 @@ use futures_util::{FutureExt, StreamExt};
 use rangemap::RangeSet;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::commands::logger_files::{describe, goes_on_from, is_no_text};
+use crate::commands::logger_files::{describe, goes_on_from, is_no_text, retracted_beside};
 use crate::selection::Selection;
 
 /// The node holds about twenty times this much of rows for one comparison.
@@ -155,15 +155,14 @@ async fn files_of(
     for start in selection.prefixes(reader).iter().filter(|it| station.may_hold(it)) {
         let start = if start.len() < prefix.len() { &prefix } else { start };
         let files = reader.every_file(start, |name| selection.has_name(name), &Doubts::default()).await?;
-        for file in files.despite_doubts().into_iter().map(|it| it.despite_doubts()) {
+        for file in files.despite_doubts().into_iter().map(|it| it.file.despite_doubts()) {
             if !is_no_text(&file.stat().name) && !file.stat().is_folder_marker() {
-                all.push(describe(file.stat().name.clone(), file.as_written().await?, false));
+                all.push(describe(&file, None).await?);
             }
         }
     }
-    let retracted = reader.retracted_files(&prefix).await?.into_iter();
-    all.extend(retracted.map(|it| describe(it.file.stat().name.clone(), it, true)));
-    all.retain(|it| !is_no_text(&it.0.name));
+    // Nobody who follows files has said that they belong together.
+    all.extend(retracted_beside(reader, &prefix, all.iter().map(|it| &it.1).collect(), |_| false).await?);
     Ok(all)
 }
 

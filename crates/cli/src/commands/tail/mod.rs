@@ -97,7 +97,7 @@ impl Args {
         if bookmarks.as_ref().is_some_and(|path| path.as_os_str() == "-") && !context.json {
             return Err(usage("`--bookmarks -` prints them among the rows, so it needs --json"));
         }
-        let mut client = context.client()?;
+        let client = context.client()?;
         let mut bookmarks =
             follow.then(|| Bookmarks::open(bookmarks, &context.folder, &pattern, afresh)).transpose()?;
         let tail = Tail {
@@ -110,7 +110,7 @@ impl Args {
             shortcuts: stale.shortcuts(),
         };
         let mut run = |client: &Client| tail.print(client, bookmarks.as_mut(), context.json);
-        if follow { client.giving_way(&context.folder, run) } else { run(&client) }
+        if follow { client.following(&context.folder, |_| false, run) } else { run(&client) }
     }
 }
 

@@ -336,7 +336,10 @@ impl Files<'_> {
             let merged_into = Vec::from_iter(markers.iter().flat_map(other_files_of));
             let is_of_a_log = self.had_grown(&self.follow(any)?.0)?
                 || parts.iter().any(|it| it.part_end() > Some(it.details.size));
-            for part in parts.into_iter().filter(|it| !visibility.is_settled(it.key.id)) {
+            for part in parts
+                .into_iter()
+                .filter(|it| !visibility.is_settled(it.key.id) && !visibility.is_settled(file))
+            {
                 let (offset, bytes) = match parts_to(&part).lone_part().filter(|_| !is_whole) {
                     Some(lone) => lone,
                     None => (0, parts_to(&part).layout()?.clone()),
@@ -373,7 +376,7 @@ impl Files<'_> {
     }
 
     /// Every name that this object's file has had.
-    fn names_of(&self, object: &Object) -> Result<BTreeSet<String>> {
+    pub(crate) fn names_of(&self, object: &Object) -> Result<BTreeSet<String>> {
         let spans = self.spans_beside(object.key_of_file(), object)?;
         Ok(spans.into_iter().map(|it| it.name).chain([object.key.name.clone()]).collect())
     }
