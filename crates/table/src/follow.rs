@@ -4,16 +4,18 @@
 //! rows have been written, so whatever holds a row up only delays it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use anyhow::Result;
 use rangemap::RangeSet;
 
+use crate::given::Given;
 use crate::input::{Listing, LoggerFile, Mesh, Version, earlier_versions, set_of, with_one_key};
 use crate::once::Once;
 use crate::orders::orders_of;
 use crate::plan::Window;
 use crate::query::Span;
-use crate::record::Record;
+use crate::record::{DATED, Record};
 use crate::scan::{Exceptions, Rows};
 use crate::session::{Purpose, Session, Windows, everywhere, readable, write};
 use crate::table::Table;
@@ -32,6 +34,7 @@ pub struct Follower {
     /// Those whose last rows could not be read, and that have had no news since.
     due: BTreeSet<String>,
     had: Vec<Had>,
+    given: Arc<Given>,
 }
 
 /// What it has had of one version.
@@ -124,14 +127,17 @@ impl Session<'_> {
             self.begin(follower, count, listing, mesh, (output, &mut notes))?;
         }
         let mut pass = follower.look_at(listing, mesh)?;
-        let table = self.read_news(&mut pass, !follower.takes_what_is_at_hand, mesh)?;
+        let mut table = self.read_news(&mut pass, !follower.takes_what_is_at_hand, mesh)?;
+        table.given = Some(follower.given.clone());
         if !follower.has_begun {
             table.check_columns()?;
         }
         table.tell(|_| Span::ALWAYS, &mut notes);
         pass.tell_of_repeats(&table, &mut notes);
         write(&table, output, &mut notes)?;
-        pass.note_written(&table)?;
+        let given = pass.note_written(&table)?;
+        table.given = None;
+        Arc::make_mut(&mut follower.given).extend(given);
         let has_rows = |&at: &usize| {
             !table.omitted.contains(&at) && table.scans[at].sources.iter().any(|it| it.rows > 0)
         };
@@ -186,6 +192,8 @@ impl Session<'_> {
                 );
                 had.order = last.table.orders[place].map(|it| it.number);
             }
+            let given = Arc::make_mut(&mut follower.given);
+            last.records.values().flatten().for_each(|it| given.add(&last.table, Record(it)));
             last.write(output, notes)?;
             follower.take_in(pass);
             follower.due = due;
@@ -229,7 +237,9 @@ impl Session<'_> {
                     table.scans[at].sources.iter().any(|it| it.is_bare && !it.is_wanted && it.rows > 0);
                 table.has_failed(at)
                     || table.troubles(at).any(|it| it.what == What::Unordered)
-                    || is_unnamed && listing.backlogged.contains(files[at].station())
+                    || is_unnamed
+                        && self.indexes[at].has_header == Some(false)
+                        && listing.backlogged.contains(files[at].station())
             };
             let held_up = BTreeSet::from_iter(
                 (0..files.len()).filter(|&at| !files[at].is_retracted).filter(is_held_up),
@@ -292,8 +302,8 @@ impl<'a> Pass<'a> {
         }
     }
 
-    /// Notes what the follower has had, now that this table has been written.
-    fn note_written(&mut self, table: &Table) -> Result<()> {
+    /// Notes what the follower has had, now that this table has been written. Returns the last of its rows.
+    fn note_written(&mut self, table: &Table) -> Result<Given> {
         let (files, retractions) = (table.files, self.retractions());
         let (mut owed, mut early) = (BTreeMap::<_, Rows>::new(), BTreeMap::<_, Rows>::new());
         let count = |rows: &mut BTreeMap<usize, Rows>, it: Record| {
@@ -301,20 +311,22 @@ impl<'a> Pass<'a> {
         };
         let is_early =
             |it: Record| table.scans[it.file()].awaited.is_some_and(|gap| gap.1 <= it.key().line.into());
-        if !retractions.is_empty() || table.scans.iter().any(|it| it.awaited.is_some()) {
-            let mut leave_out = |it: Record, givers: &[usize]| {
-                if givers.is_empty() && !is_early(it) {
-                    count(&mut owed, it);
-                }
-                Ok(())
-            };
-            table.each_by(Once::new(table).telling(&mut leave_out), &mut Notes::default(), |it| {
-                if is_early(it) {
-                    count(&mut early, it);
-                }
-                Ok(())
-            })?;
-        }
+        let mut leave_out = |it: Record, givers: &[usize]| {
+            if givers.is_empty() && !is_early(it) && retractions.contains_key(files[it.file()].station()) {
+                count(&mut owed, it);
+            }
+            Ok(())
+        };
+        let mut given = Given::default();
+        table.each_by(Once::new(table).telling(&mut leave_out), &mut Notes::default(), |it| {
+            if is_early(it) {
+                count(&mut early, it);
+            }
+            if it.is(DATED) {
+                given.add(table, it);
+            }
+            Ok(())
+        })?;
         for (place, (file, had)) in files.iter().zip(&mut self.had).enumerate() {
             let Some(still_owed) = &table.scans[place].still_owed else { continue };
             if table.omitted.contains(&place) || self.unsure.contains(&place) {
@@ -339,6 +351,6 @@ impl<'a> Pass<'a> {
                 .for_each(|(row, count)| *exceptions.early.entry(row).or_default() += count);
             had.owed_to = retractions.get(file.station()).copied();
         }
-        Ok(())
+        Ok(given)
     }
 }

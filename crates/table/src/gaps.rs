@@ -35,7 +35,16 @@ struct Walk<'a, 'o, 'w> {
 impl Session<'_> {
     /// Writes a row for each gap, with the time and the file of the last row before it.
     pub fn gaps(&mut self, listing: &Listing, mesh: &mut dyn Mesh, output: &mut Output) -> Result<Notes> {
-        let (table, mut notes) = (self.read_all(listing, mesh, Keeps::Unplaced)?, Notes::default());
+        let (mut table, mut notes) = (self.read_all(listing, mesh, Keeps::Unplaced)?, Notes::default());
+        // Until a file had shown the order of its dates, its troubles were given the times of every order.
+        if table
+            .orders
+            .iter()
+            .zip(&table.scans)
+            .any(|(order, scan)| order.is_some() && !scan.troubles.is_empty())
+        {
+            table = self.read_all(listing, mesh, Keeps::Unplaced)?;
+        }
         table.check_columns()?;
         table.tell(|_| Span::ALWAYS, &mut notes);
         let mut of_rows = Columns::default();

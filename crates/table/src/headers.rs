@@ -30,7 +30,7 @@ impl Session<'_> {
     pub(crate) fn givers(&self, listing: &Listing) -> Vec<Giver> {
         let (files, mut givers) = (&listing.files, vec![Giver::Nowhere; listing.files.len()]);
         let mut bare = (0..files.len())
-            .filter(|&at| self.indexes[at].has_header == Some(false) && files[at].follows.is_some())
+            .filter(|&at| self.indexes[at].has_bare_rows && files[at].follows.is_some())
             .peekable();
         if bare.peek().is_none() {
             return givers;

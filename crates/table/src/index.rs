@@ -33,6 +33,8 @@ pub struct Index {
     pub times: Span,
     /// Whether its last rows have a header. `None` while it has neither.
     pub has_header: Option<bool>,
+    /// Whether any has none.
+    pub has_bare_rows: bool,
     /// Those of its file. What is cut out has no say in the order of its dates.
     pub is_retracted: bool,
     pub cuts: Vec<Range<u64>>,

@@ -13,6 +13,7 @@ mod dataset;
 mod follow;
 mod gaps;
 mod gather;
+mod given;
 mod headers;
 mod index;
 mod input;

@@ -107,6 +107,9 @@ impl<'a> Once<'a> {
     fn end_group(&mut self, emit: Emit) -> Result<()> {
         let group = std::mem::take(&mut self.group);
         match Record::first_of(&group) {
+            Some(first) if self.table.given.as_ref().is_some_and(|it| it.has_time_of(self.table, first)) => {
+                self.judge(&group, emit)?
+            }
             Some(only) if only.0.len() == group.len() && !only.is(OLD | RETRACTED) => emit(only)?,
             Some(first) if self.are_one_days(first, &group) => {
                 Record::each_of(&group).try_for_each(&mut *emit)?
@@ -167,6 +170,7 @@ impl<'a> Once<'a> {
             let tally = self.tallies.entry(id(record)).or_default();
             let (retracted, earlier) = (bearing_on(record, by_id.get(&id(record))), tally.in_file);
             let is_retracted = retracted.is_some();
+            tally.given = tally.given.max(table.given.as_ref().map_or(0, |it| it.count_of(table, record)));
             let is_news = !is_retracted && tally.count(record, layout(record).is_numbered);
             if let Some(leave_out) = self.leave_out.as_mut().filter(|_| record.is(DATED) && !record.is(OLD)) {
                 if is_retracted || !is_news {

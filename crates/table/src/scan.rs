@@ -1,6 +1,7 @@
 //! Turns the bytes of one file into records, troubles and an index.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
 use blindmesh_rows::{DateOrder, Kind, Layout, Line, Parser, Row, Time, Value, Why};
@@ -37,7 +38,7 @@ pub struct Job<'a> {
     pub keeps: Keeps,
     /// Whether its gaps may yet fill.
     pub may_fill: bool,
-    /// If it is for a follower that waits for them: the end of what that has had.
+    /// If it is for a follower that waits for them: the start of the first that it has not gone past.
     pub waits_from: Option<u64>,
     pub exceptions: Exceptions,
 }
@@ -218,7 +219,7 @@ impl<'a> Scan<'a> {
         if let Some(first) = gaps.iter().find(|it| self.at <= it.bytes.start).filter(|_| gap.is_some()) {
             let line = self.parser.next_line() + self.lines.lines_skipped;
             self.lines.note(What::Missing, line, "", true);
-            self.lines.doubt_the_header(first.bytes.start, line);
+            self.lines.doubt_the_header(first.bytes.start..start, line);
         }
         self.at = start;
     }
@@ -301,15 +302,15 @@ impl Lines<'_> {
     }
 
     /// A gap may have a new header, so the rows after it are in doubt until another comes.
-    fn doubt_the_header(&mut self, offset: u64, line: u64) {
+    fn doubt_the_header(&mut self, skipped: Range<u64>, line: u64) {
         let Job { file, may_fill, waits_from, .. } = self.job;
         let has_no_names = self.layout.as_ref().is_some_and(|it| !it.has_header()) && file.follows.is_none();
         if self.has_keys || has_no_names || file.is_retracted {
             return;
         }
         self.doubted.get_or_insert_default().has_met_a_header = false;
-        if may_fill && self.out.awaited.is_none() && waits_from.is_none_or(|had| had <= offset) {
-            self.out.awaited = Some((offset, line));
+        if may_fill && self.out.awaited.is_none() && waits_from.is_none_or(|it| it < skipped.end) {
+            self.out.awaited = Some((skipped.start.max(waits_from.unwrap_or(0)), line));
             self.is_withheld = waits_from.is_some();
             let withheld = || Trouble { span: Span::ALWAYS, ..Trouble::new(What::Withheld, line, "") };
             self.out.troubles.extend(self.is_withheld.then(withheld));
@@ -326,7 +327,7 @@ impl Lines<'_> {
         }
         let (role, number) =
             (self.roles.front().map_or(Role::Hidden, |it| it.1), line.number + self.lines_skipped);
-        let role = if self.is_withheld { Role::Hidden } else { role };
+        let role = if self.is_withheld && role == Role::New { Role::Hidden } else { role };
         let is_new = role == Role::New;
         let what = match line.kind {
             Kind::Row(row) => (!self.take_row(row, (number, line.text), role, records))
@@ -381,6 +382,7 @@ impl Lines<'_> {
                 (Some(row.layout.clone()), [None; 4], true);
             self.has_keys = text.trim_start().starts_with('{');
             self.job.index.has_header = Some(row.layout.has_header());
+            self.job.index.has_bare_rows |= !row.layout.has_header();
             if self.has_keys || self.doubted.as_ref().is_some_and(|it| it.has_met_a_header) {
                 self.end_doubt();
             }

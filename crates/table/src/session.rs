@@ -213,7 +213,7 @@ impl<'a> Session<'a> {
                 index: index.clone(),
                 keeps: purpose.keeps,
                 may_fill: listing.awaits(file.station()),
-                waits_from: purpose.waits.then(|| old.last().map_or(0, |it| it.end)),
+                waits_from: purpose.waits.then(|| first_unpassed_gap(file, old)),
                 exceptions: purpose.exceptions.get(place).cloned().unwrap_or_default(),
             })
         });
@@ -228,7 +228,8 @@ impl<'a> Session<'a> {
         let may_be_misplaced =
             zoneless.flat_map(|it| &it.1.stretches).any(|it| query.needs_zone_of(it.times));
         let (orders, omitted, named_by) = (orders_of(files, &self.indexes), BTreeSet::new(), BTreeMap::new());
-        let mut table = Table { query, files, scans, orders, named_by, omitted, may_be_misplaced, sorter };
+        let mut table =
+            Table { query, files, given: None, scans, orders, named_by, omitted, may_be_misplaced, sorter };
         if purpose.keeps != Keeps::Lines {
             table.doubt_unordered();
             self.name_bare_rows(&mut table, listing, mesh)?;
@@ -244,6 +245,12 @@ impl<'a> Session<'a> {
 /// The bytes whose rows are in the table.
 pub(crate) fn readable(file: &LoggerFile) -> RangeSet<u64> {
     if file.gaps.iter().any(|it| it.bytes.start == 0) { RangeSet::new() } else { file.counted() }
+}
+
+/// A follower has gone past a gap if it has had later bytes, and none of those. Nobody then thought that it could fill.
+fn first_unpassed_gap(file: &LoggerFile, had: &RangeSet<u64>) -> u64 {
+    let mut gaps = file.gaps.iter().map(|it| &it.bytes);
+    gaps.find(|it| had.overlaps(it) || !had.overlaps(&(it.end..u64::MAX))).map_or(u64::MAX, |it| it.start)
 }
 
 pub(crate) fn everywhere(files: &[LoggerFile], times: Span) -> Windows<'_> {

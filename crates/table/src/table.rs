@@ -1,10 +1,12 @@
 //! The rows of some files, gathered and sorted.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use anyhow::{Result, bail};
 
 use crate::columns::Columns;
+use crate::given::Given;
 use crate::input::LoggerFile;
 use crate::once::Once;
 use crate::orders::Order;
@@ -24,6 +26,8 @@ pub struct Table<'a> {
     pub orders: Vec<Option<Order>>,
     /// The files that have no header, each with the earlier one that names its columns.
     pub named_by: BTreeMap<usize, usize>,
+    /// What a follower has been given lately.
+    pub given: Option<Arc<Given>>,
     /// The files whose rows are left out.
     pub omitted: BTreeSet<usize>,
     /// Whether rows may be on the wrong side of an end of the period, for want of their zone.
