@@ -193,7 +193,12 @@ impl Session<'_> {
                 had.order = last.table.orders[place].map(|it| it.number);
             }
             let given = Arc::make_mut(&mut follower.given);
-            last.records.values().flatten().for_each(|it| given.add(&last.table, Record(it)));
+            last.table.each(&mut Notes::default(), |it| {
+                if it.is(DATED) && !due.contains(files[it.file()].station()) {
+                    given.add(&last.table, it);
+                }
+                Ok(())
+            })?;
             last.write(output, notes)?;
             follower.take_in(pass);
             follower.due = due;
