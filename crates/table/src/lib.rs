@@ -38,7 +38,7 @@ pub use dataset::Dataset;
 pub use follow::Follower;
 pub use input::{Gap, Listing, LoggerFile, Mesh, NeedsEveryFile, Piece, Version};
 pub use query::{Bound, Query, Zone};
-pub use repeats::{Followed, Repeats};
+pub use repeats::{Followed, Kinship, Repeats};
 pub use session::Session;
 pub use trouble::Notes;
 pub use write::{Format, Output};

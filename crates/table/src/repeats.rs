@@ -1,6 +1,7 @@
 //! For a follower that prints lines and not readings: which of its new lines the table does not gain by.
 
-use std::collections::{BTreeSet, HashMap};
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 
 use anyhow::Result;
@@ -21,8 +22,31 @@ pub trait Followed: Mesh {
     /// Those of these bytes of a file that it has been given.
     fn given(&mut self, file: usize, bytes: Range<u64>) -> Result<RangeSet<u64>>;
 
-    /// Whether two files could be those of two instruments.
-    fn are_apart(&mut self, one: usize, other: usize) -> Result<bool>;
+    /// What their labels say of two files.
+    fn kinship(&mut self, one: usize, other: usize) -> Result<Kinship>;
+}
+
+/// Whether two files could be those of two instruments. The least likely comes first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Kinship {
+    /// A name, a marker or a change of cards ties them.
+    Tied,
+    /// Nothing does, but one is compressed, or only one has grown, as with a backup. Their rows must tell.
+    Unlike,
+    /// They lie side by side.
+    Apart,
+}
+
+/// The rows that a file shares with [unlike](Kinship::Unlike) ones.
+#[derive(Default)]
+struct Shared {
+    repeats: Repeats,
+    times: Span,
+    first_values: Vec<u8>,
+    /// Two instruments write equal rows while nothing happens, as on a dry day. Only a copy keeps step with values that change.
+    are_varied: bool,
+    /// The time of the file's first row that is its own, after one that is shared.
+    own_at: Option<i64>,
 }
 
 /// What the table says of one file's new lines.
@@ -115,20 +139,30 @@ impl Session<'_> {
 
     fn judge(&self, table: &Table, followed: &mut dyn Followed) -> Result<Vec<Repeats>> {
         let mut all = vec![Repeats::default(); table.files.len()];
-        let mut gained = all.clone();
+        let (mut gained, shared) = (all.clone(), RefCell::new(BTreeMap::<usize, Shared>::new()));
         let mut leave_out = |record: Record, givers: &[usize]| {
             let (file, layout) = (record.file(), &table.source_of(record).layout);
             // A day is no sure date for the rows of a file that has no other day, as if each were a bucket's tip.
             let mut times = Span::NEVER;
             let is_a_day = record.time().is_some_and(|it| it.is_a_day);
             self.indexes[file].stretches.iter().take_while(|_| is_a_day).for_each(|it| times.widen(it.times));
-            let mut is_a_twin = !givers.is_empty() && !layout.is_numbered && layout.instrument.is_empty();
-            for &giver in givers.iter().filter(|&&it| it != file && times.0 != times.1) {
-                is_a_twin = is_a_twin && followed.are_apart(file, giver)?;
+            let may_be_a_twin = !givers.is_empty() && !layout.is_numbered && layout.instrument.is_empty();
+            let mut kinship = if may_be_a_twin { Kinship::Apart } else { Kinship::Tied };
+            for &giver in givers.iter().filter(|&&it| may_be_a_twin && it != file && times.0 != times.1) {
+                kinship = kinship.min(followed.kinship(file, giver)?);
             }
-            let (repeats, lines) = (&mut all[file], &table.scans[file].lines);
+            let (mut shared, lines) = (shared.borrow_mut(), &table.scans[file].lines);
+            let repeats = if kinship == Kinship::Unlike {
+                let first = || Shared { first_values: record.values().to_vec(), ..Shared::default() };
+                let shared = shared.entry(file).or_insert_with(first);
+                shared.times.widen(Span::of(record.key().at));
+                shared.are_varied |= shared.first_values != record.values();
+                &mut shared.repeats
+            } else {
+                &mut all[file]
+            };
             let line = lines.binary_search_by_key(&u64::from(record.key().line), |it| it.0);
-            if let (false, Ok(at)) = (is_a_twin, line) {
+            if let (false, Ok(at)) = (kinship == Kinship::Apart, line) {
                 *repeats.lines.entry(lines[at].1).or_default() += 1;
                 repeats.givers.extend(givers.first());
                 repeats.has_retracted |= givers.is_empty();
@@ -140,10 +174,26 @@ impl Session<'_> {
         table.each_by(Once::new(table).telling(&mut leave_out), &mut Notes::default(), |record| {
             let its = &mut gained[record.file()];
             let time = record.time().filter(|_| record.is(DATED));
+            if let Some(shared) = shared.borrow_mut().get_mut(&record.file()) {
+                shared.own_at = shared.own_at.or(time.map(|it| it.at));
+            }
             its.has_undated |= time.is_none();
             its.latest = its.latest.max(time.map(|it| it.at + i64::from(it.offset_s.unwrap_or(0)) * SECOND));
             Ok(())
         })?;
+        for (file, Shared { repeats, times, are_varied, own_at, .. }) in shared.into_inner() {
+            let its = &mut all[file];
+            its.twins.extend(repeats.twins);
+            if are_varied && own_at.is_none_or(|it| !times.has(it)) {
+                repeats
+                    .lines
+                    .into_iter()
+                    .for_each(|(line, count)| *its.lines.entry(line).or_default() += count);
+                its.givers.extend(repeats.givers);
+            } else {
+                its.twins.extend(repeats.givers);
+            }
+        }
         let join = |(it, Repeats { has_undated, latest, .. })| Repeats { has_undated, latest, ..it };
         Ok(all.into_iter().zip(gained).map(join).collect())
     }

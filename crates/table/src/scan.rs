@@ -133,6 +133,8 @@ struct Doubted {
     rows: Option<Trouble>,
     /// Whether a line of a header has come. If the next row has a new layout, that was a whole one.
     has_met_a_header: bool,
+    /// Whether that had the old headings, so that the old layout may rightly go on.
+    has_met_the_headings: bool,
 }
 
 impl<'a> Scan<'a> {
@@ -311,7 +313,8 @@ impl Lines<'_> {
         if self.has_keys || has_no_names || file.is_retracted {
             return;
         }
-        self.doubted.get_or_insert_default().has_met_a_header = false;
+        self.doubted =
+            Some(Doubted { rows: self.doubted.take().and_then(|it| it.rows), ..Doubted::default() });
         if may_fill && self.out.awaited.is_none() && waits_from.is_none_or(|it| it < skipped.end) {
             self.out.awaited = Some((skipped.start.max(waits_from.unwrap_or(0)), line));
             self.is_withheld = waits_from.is_some();
@@ -344,7 +347,11 @@ impl Lines<'_> {
         self.stretch.has_header |= is_a_header;
         if is_a_header && !line.text.starts_with('#') {
             self.job.index.has_header.get_or_insert(true);
-            self.doubted.iter_mut().for_each(|it| it.has_met_a_header = true);
+            if let Some(doubted) = &mut self.doubted {
+                let has_all = |it: &Arc<Layout>| it.columns.iter().all(|it| line.text.contains(&it.name));
+                doubted.has_met_a_header = true;
+                doubted.has_met_the_headings |= self.layout.as_ref().is_some_and(has_all);
+            }
         }
         self.ends_with_a_row =
             what.is_none() && !is_a_header && (self.open.is_empty() || self.stretch.last.is_empty());
@@ -389,6 +396,8 @@ impl Lines<'_> {
             if self.has_keys || self.doubted.as_ref().is_some_and(|it| it.has_met_a_header) {
                 self.end_doubt();
             }
+        } else if self.doubted.as_ref().is_some_and(|it| it.has_met_the_headings) {
+            self.end_doubt();
         }
         let (mut times, is_new) = (Span::NEVER, role == Role::New);
         if let Time::Unordered(_) = row.time {
@@ -433,7 +442,7 @@ impl Lines<'_> {
         if is_new {
             self.out.new_times.get_or_insert(Span::NEVER).widen(place);
         }
-        if let Some(Doubted { rows, has_met_a_header }) = self.doubted.as_mut().filter(|_| is_new) {
+        if let Some(Doubted { rows, has_met_a_header, .. }) = self.doubted.as_mut().filter(|_| is_new) {
             let what = What::AfterGap { may_fill: self.job.may_fill };
             let rows = rows.get_or_insert_with(|| Trouble { count: 0, ..Trouble::new(what, line, "") });
             rows.span.widen(place);

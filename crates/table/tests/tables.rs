@@ -490,6 +490,118 @@ fn a_dataset_is_written_again_only_where_it_has_changed() {
     assert!(Dataset::open(folder, "another").is_err() && Dataset::open(&folder.join("s"), "").is_err());
 }
 
+fn of_column(name: &str) -> Query {
+    Query { columns: vec![name.to_owned()], ..Query::default() }
+}
+
+#[test]
+fn rows_after_a_gap_are_in_doubt_until_a_header_comes_or_the_gap_is_lost() {
+    let mut memory = Memory::of(&[("s/a", &log(0..40))]);
+    memory.lose(0, &row(20));
+    assert!(memory.last(&Query::default(), 1).is_short);
+    memory.listing.with_losses.insert("s".to_owned());
+    let got = memory.last(&Query::default(), 1);
+    assert!(!got.is_short && got.said.contains("before a gap"), "{}", got.said);
+    assert_eq!(memory.news(&mut Follower::default()).len(), 39);
+    memory.listing.with_losses.clear();
+    memory.append("s/a", log(40..42));
+    assert_eq!(memory.last(&Query::default(), 1).said, "");
+
+    let object = |minute: u32| format!("{{\"time\":\"2027-01-01 00:0{minute}\",\"level\":{minute}}}\n");
+    let mut memory = Memory::of(&[("s/a", &String::from_iter((0..4).map(object)))]);
+    memory.lose(0, &object(1));
+    assert_eq!(memory.news(&mut Follower::default()).len(), 3);
+}
+
+#[test]
+fn the_last_row_is_in_doubt_while_a_clock_is_reset() {
+    let mut memory = Memory::of(&[("s/a", &(log(0..4) + "2000-01-01 00:15:00,4\n"))]);
+    assert!(memory.last(&Query::default(), 1).is_short && !memory.all().is_short);
+    memory.append("s/a", row(5));
+    assert_eq!(memory.last(&Query::default(), 1).said, "");
+    assert!(!Memory::of(&[("s/a", "time,n\n1999-05-01 10:00,1\n")]).last(&Query::default(), 1).is_short);
+}
+
+#[test]
+fn a_log_with_no_header_takes_that_of_the_log_before_it_and_of_no_other() {
+    let mut memory = Memory::of(&[("s/a.1", &log(0..4)), ("s/a", &row(4)), ("s/copy", &row(3))]);
+    let got = memory.rows(&of_column("n")).unwrap();
+    assert!(
+        got.is_short && got.said.starts_with("Rows of s/a were left out") && !got.said.contains("copy"),
+        "{}",
+        got.said
+    );
+    memory.listing.files[1].follows = Some("s/a.1".to_owned());
+    let got = memory.last(&of_column("n"), 1);
+    assert!(!got.is_short && got.said.contains("the log before it, s/a.1"), "{}", got.said);
+    assert_eq!(got.lines, ["station,time,file,n", "s,2027-01-01 01:00:00,a,4"]);
+}
+
+#[test]
+fn an_order_of_dates_is_not_borrowed_from_a_retracted_file_or_against_a_files_own_rows() {
+    let (march, july) = ("time,n\n13/03/2027 10:00,1\n", "time,n\n07/01/2027 10:00,2\n07/02/2027 10:00,3\n");
+    let got = Memory::of(&[("s/a", march), ("s/b", july)]).all();
+    assert!(got.is_short && got.lines.len() == 2, "{}", got.said);
+    let mut memory = Memory::of(&[("s/a", march), ("s/b", "time,n\n01/07/2027 10:00,2\n")]);
+    assert!(memory.all().said.contains("They were read day first"));
+    memory.retract(0, march);
+    let got = memory.all();
+    assert!(got.is_short && got.lines.len() == 1 && !got.said.contains("13/03"), "{}", got.said);
+}
+
+#[test]
+fn a_retracted_file_takes_no_row_from_one_that_it_spares() {
+    let mut memory = Memory::of(&[("s/south", &log(0..4)), ("s/north", &log(0..4)), ("s/copy", &log(3..5))]);
+    memory.retract(0, &log(0..4));
+    assert_eq!(memory.all().lines.len(), 2);
+    memory.listing.files[3].spares.insert("s/north".to_owned());
+    assert_eq!(memory.all().lines.len(), 6);
+}
+
+#[test]
+fn a_gap_is_listed_beside_a_lone_row_and_beside_a_longer_gap() {
+    let gaps = |numbers: &[i64], query: Query| {
+        let mut memory =
+            Memory::of(&[("s/a", &(log(0..20) + &String::from_iter(numbers.iter().map(|&it| row(it)))))]);
+        let got = memory.ask(&query, |session, listing, mesh, output| session.gaps(listing, mesh, output));
+        got.unwrap().lines.split_off(1)
+    };
+    assert_eq!(
+        gaps(&[96], period("2027-01-02", "2027-01-03")),
+        ["s,2027-01-02 00:00:00,a,2027-01-04 00:00:00,,unheard"]
+    );
+    assert!(gaps(&[96, 500], period("2027-01-02", "2027-01-03"))[0].ends_with("never_recorded"));
+    assert_eq!(gaps(&[96, 400], period("", "2027-01-05T04:10")).len(), 2);
+}
+
+#[test]
+fn a_dataset_that_an_earlier_release_left_short_is_written_again() {
+    let (mut memory, folder) = (Memory::of(&[("s/a", &log(0..3000))]), tempfile::tempdir().unwrap());
+    let (folder, files) = (folder.path(), &memory.listing.files);
+    let query =
+        "2 None Options { order: None, encoding: Encoding { UTF-8 }, takes_unended: false } None None []";
+    let state = serde_json::json!({"pattern": "", "query": query, "files": files, "months": {"s": []}, "short": ["s"]});
+    std::fs::write(folder.join("_blindmesh.json"), state.to_string()).unwrap();
+    std::fs::write(folder.join("_blindmesh.lock"), "").unwrap();
+    assert!(Dataset::open(folder, "another").is_err());
+    assert!(!memory.update(folder).1.is_short);
+    assert_eq!(Vec::from_iter(dataset(folder).1.into_values()), [2976, 24]);
+}
+
+#[test]
+fn a_file_that_a_dataset_never_had_holds_up_no_other_and_nor_does_a_station_with_zones() {
+    let (mut memory, folder) = (Memory::of(&[("s/a", &log(0..30))]), tempfile::tempdir().unwrap());
+    let rows = || Vec::from_iter(dataset(folder.path()).1.into_values());
+    memory.update(folder.path());
+    memory.append("s/a", row(30));
+    memory.append("s/rotten", log(40..41));
+    memory.append("t/a", "time,n\n2027-01-01T00:00Z,1\n");
+    memory.failing = Some(1);
+    assert!(memory.update(folder.path()).1.is_short && rows() == [31]);
+    memory.failing = None;
+    assert!(memory.update(folder.path()).1.is_short && rows() == [32]);
+}
+
 /// What a logger adds to one of its files: some rows, perhaps after a new header or a bad line, and where the saving is cut.
 fn additions() -> impl Strategy<Value = Vec<(usize, Range<i64>, u8, usize)>> {
     let rows = (0..6000i64, prop_oneof![0..4i64, 0..40i64, 0..2500i64])

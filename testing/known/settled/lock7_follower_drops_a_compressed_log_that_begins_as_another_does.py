@@ -1,7 +1,7 @@
 """Two gauges of one station have equal dated rows on a dry day, and no header tells them apart.
 
-Right: `tail --follow` prints both logs whole if they are plain, whether they are found whole or grow side by side. A compressed
-one is byte for byte a backup of the other, so its rows come once, with a warning that names both. With --control they differ.
+Right: `tail --follow` prints both logs whole, whether they are found whole, grow side by side, or one is compressed. That one
+could be a backup, so a warning names both. With --control they differ.
 """
 
 # Play: 60 s, race
@@ -40,8 +40,9 @@ def plain():
 
 def compressed():
     printed, said = found_whole("south.csv.gz", gzip.compress(b"".join(SOUTH[:100])))
-    counts = {printed.count(row) for row in NORTH + SOUTH[:100]}
-    return counts != {1} or (FAULT and not ("north" in said and "south" in said)), f"rows came {counts} times: {said!r}"
+    counts = printed.count(b"north"), printed.count(b"south")
+    is_untold = FAULT and not ("north" in said and "south" in said)
+    return counts != (144, 100) or is_untold, f"of 144 and 100 rows, {counts} were printed: {said!r}"
 
 
 def growing():

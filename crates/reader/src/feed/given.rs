@@ -230,12 +230,12 @@ impl Given {
 }
 
 impl Origin {
-    /// Whether nothing ties two files together: they are both logs or both tables, of one card, under names of their own.
+    /// Whether nothing ties two files together: they are of one card, under names of their own.
     pub fn is_beside(&self, other: &Self) -> bool {
         let is_in = |one: &Self, other: &Self| {
             other.key.is_some_and(|key| one.key == Some(key) || one.carried_to.contains(&key))
         };
-        (self.has_grown, self.card) == (other.has_grown, other.card)
+        self.card == other.card
             && !self.names.iter().any(|it| other.names.contains(it))
             && !is_in(self, other)
             && !is_in(other, self)

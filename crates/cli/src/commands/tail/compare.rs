@@ -10,7 +10,7 @@ use std::sync::Arc;
 use anyhow::{Context as _, Result};
 use blindmesh_frontends::watch::Compression;
 use blindmesh_node::{Arrived, Doubts, File, Given, ObjectId, Origin, ReadError, StationName, Step};
-use blindmesh_table::{Followed, LoggerFile, Mesh, Piece, Query, Repeats, Session, Version};
+use blindmesh_table::{Followed, Kinship, LoggerFile, Mesh, Piece, Query, Repeats, Session, Version};
 use futures_util::future::BoxFuture;
 use futures_util::{FutureExt, StreamExt};
 use rangemap::RangeSet;
@@ -227,19 +227,20 @@ impl Followed for Errands {
         Ok(holdings.into_iter().filter(|it| it.is_given).map(|it| it.bytes).collect())
     }
 
-    /// A compressed file is taken for a backup.
-    fn are_apart(&mut self, one: usize, other: usize) -> Result<bool> {
+    fn kinship(&mut self, one: usize, other: usize) -> Result<Kinship> {
         for place in [one, other] {
             if !self.origins.contains_key(&place) {
                 let (given, file) = (self.given.clone(), self.files[place].clone());
-                let is_plain = Compression::of(&file.stat().name).is_none();
                 let origin = self.run(async move { given.origin(&file).await })?;
-                self.origins.insert(place, origin.filter(|_| is_plain));
+                self.origins.insert(place, origin);
             }
         }
-        Ok(self.origins[&one]
-            .as_ref()
-            .zip(self.origins[&other].as_ref())
-            .is_some_and(|it| it.0.is_beside(it.1)))
+        let are_plain = [one, other].iter().all(|&at| Compression::of(&self.files[at].stat().name).is_none());
+        Ok(match (&self.origins[&one], &self.origins[&other]) {
+            (Some(one), Some(other)) if one.is_beside(other) => {
+                if are_plain && one.has_grown == other.has_grown { Kinship::Apart } else { Kinship::Unlike }
+            }
+            _ => Kinship::Tied,
+        })
     }
 }
