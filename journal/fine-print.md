@@ -292,7 +292,7 @@ These held at `0603049e1`.
 - Until a station's retraction is settled, a laptop's first read of any part of a text file there fetches all of it. A read of a long file fails, and says to read again, if a part of it is retracted meanwhile.
 - A follower looks for a file's other parts among 16,384 objects of each log, and unpacks a compressed log of up to 64 MiB. It prints equal rows of two plain logs that lie side by side for both, after up to 90 seconds, unless they have record or serial numbers.
 - `get -r` counts the files that repeat others' dated rows among each station's first 64 MiB.
-- `rows --follow` keeps no place between runs. For an age such as `7d`, `rows` takes a time with no zone for UTC. For a guest, it still takes column names from a retracted header.
+- `rows --follow` keeps no place between runs. If rows become suspect and another file brings them again, it knows only the last 4,096 of each station that it has printed or read. For an age such as `7d`, `rows` takes a time with no zone for UTC. For a guest, it still takes column names from a retracted header.
 - The Python reader unpacks a picture at 30 kB/s.
 
 **Watched folders and deltas**

@@ -43,9 +43,11 @@ So an equal row is still printed if nothing ties the two files: both are plain, 
 marker leads from one to the other, and the row has no record or serial number. A log that gains another's rows waits for that one's next
 news, as it did before, since a merge's marker can come a look later.
 
-**What is left has no fix.** `south.csv.gz` in `lock7` has the first hundred rows of `north.csv`. The backup in `mill1` has the first hundred rows of
+**We first thought that what is left has no fix.** `south.csv.gz` in `lock7` has the first hundred rows of `north.csv`. The backup in `mill1` has the first hundred rows of
 `level.csv`. The bytes and labels are alike, and the documents of `412e7ab7` promise that a backup's rows come once. The same holds for a table that is saved whole beside a log
-with its rows, and the copy in `left20`. So those rows are printed once, with a warning that names both files.
+with its rows, and the copy in `left20`. So those rows were printed once, with a warning that names both files.
+But the rows themselves are evidence. Two instruments agree while nothing happens, and only a copy keeps step with values that change. So such a file now passes for a backup only if the shared rows' values vary, and
+it has no row of its own among them. Otherwise both are printed, unless it is named after the other, as `level.csv.1.gz` is. Names alone would not do: `backup-0.csv.gz` is no more like `level.csv` than `south` is like `north`.
 
 **Undated rows** are the other way round. A backup of two undated logs (`lock13`) looks like a dry week (`sill3`). One repeats rows and the other
 loses them, so both are printed, with a warning. A bare day counts as a date only in a file that has several days, since each version of `tip.csv` may be a tip (`desk1`).

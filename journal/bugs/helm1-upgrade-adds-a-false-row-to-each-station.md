@@ -8,8 +8,10 @@
 
 **What it breaks.** P170, P171.
 
-**Cause, from reading that commit.** The trial saves `blindmesh-release.txt` among the station's files (`node/src/upgrade/proof.rs:81`).
+**Cause.** The trial saves `blindmesh-release.txt` among the station's files (`node/src/upgrade/proof.rs:81`).
 
-**A fix to try.** Leave it out of patterns and listings, as a librarian's objects are.
+**Fix.** `rows` leaves that name out of every pattern. `ls` and `get` still have it, since the office checks a trial by it.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** None.
+
+**Tests.** `testing/known/settled/helm1_upgrade_adds_a_false_row_to_each_station.py`.

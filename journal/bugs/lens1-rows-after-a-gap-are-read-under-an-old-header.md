@@ -8,8 +8,10 @@
 
 **What it breaks.** P170, Q6, Q19.
 
-**Cause, from reading that commit.** `table/src/scan.rs:177` keeps the old header past a gap, and dates the trouble only up to the next row.
+**Cause.** `table/src/scan.rs:177` keeps the old header past a gap, and dates the trouble only up to the next row.
 
-**A fix to try.** Doubt all rows from a gap to the next header. Have followers read them again when it fills.
+**Fix.** Rows from a gap to the next header are in doubt. While the gap may fill, a query that takes any of them exits 3, and a follower waits. With `--stale` it prints them at once, and again if the gap gives them other names. JSON lines are never in doubt, and a gap that is lost leaves only a warning.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** By default the alarm hears of overtaking rows only once their file's backlog is in. [The design page](../shortcuts-equal-the-plain-answer.md) has the options.
+
+**Tests.** `testing/known/settled/lens1_rows_after_a_gap_are_read_under_an_old_header.py`, and crates/table/tests/shortcuts, the seeded property test.

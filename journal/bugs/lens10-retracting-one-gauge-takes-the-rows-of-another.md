@@ -8,8 +8,10 @@
 
 **What it breaks.** P171, ROWS.md's "two patterns".
 
-**Cause, from reading that commit.** `cli/src/commands/rows/serve.rs:141` compares all of a station's retractions; `reader/src/list/as_written.rs:55`.
+**Cause.** `cli/src/commands/rows/serve.rs:141` compares all of a station's retractions; `reader/src/list/as_written.rs:55`.
 
-**A fix to try.** Compare only files that match, or that `get` ties together. Settle whole files.
+**Fix.** A retracted file outside the pattern bears only on files that could be its copies: not on one that was begun earlier, or has grown beside it. The warning names the id to settle, which for a whole file is the file's, so that settling lasts.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** A copy that is kept up to date beside its retracted log, and read by a pattern of its own, keeps the retracted rows. `get` still warns of it. If the honest gauge was found just after the other, and neither has grown since, it still passes for a copy, with the warning.
+
+**Tests.** `testing/known/settled/lens10_retracting_one_gauge_takes_the_rows_of_another.py`, and `a_retracted_file_takes_no_row_from_one_that_it_spares` in crates/table/tests/tables.rs.

@@ -8,8 +8,10 @@
 
 **What it breaks.** P111, Q21.
 
-**Cause, from reading that commit.** `table/src/session.rs:317` keeps each file's job and layout.
+**Cause.** `table/src/session.rs:317` keeps each file's job and layout.
 
-**A fix to try.** Share equal layouts, and go by station.
+**Fix.** Files with equal layouts share one, jobs are no longer copied, and a small file counts for at least 4 KiB against what may wait to be scanned.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** None. The script's 110,000 files took 339 MiB in one run of a test build, for 734 MiB. Memory still grows with the number of files.
+
+**Tests.** `testing/known/settled/lens11_rows_of_a_year_of_daily_files_passes_the_laptops_memory.py`.

@@ -8,8 +8,10 @@
 
 **What it breaks.** P173, P39, Q14.
 
-**Cause, from reading that commit.** `reader/src/library/times.rs:86` sees only gaps within one leaf. The journal notes this, and takes it to break no promise.
+**Cause.** `reader/src/library/times.rs:86` sees only gaps within one leaf. The journal notes this, and takes it to break no promise.
 
-**A fix to try.** Read the leaves on both sides of a hole.
+**Fix.** While a station's log lacks anything, a query of a period reads every leaf that has the prefix, and takes in each file that has a gap. The index is unchanged, so old ones serve.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** Such a station's query fetches as many leaves as `ls` of its prefix does. The files' bytes outside the period are still passed over.
+
+**Tests.** `testing/known/settled/lens12_librarian_hides_a_gap_from_rows.py`.

@@ -8,8 +8,10 @@
 
 **What it breaks.** P171, P173.
 
-**Cause, from reading that commit.** `rows/src/clock.rs:71` and `reach.rs:66`: with no header, the serial is the time.
+**Cause.** `rows/src/clock.rs:71` and `reach.rs:66`: with no header, the serial is the time.
 
-**A fix to try.** Give all time to such rows if they could have a date in parts.
+**Fix.** The librarian gives no span to rows with no header that could have a date in parts. The parser's version was raised, so older indexes are not believed, and are made again.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** Such logs are fetched whole for a period. Each librarian indexes once more.
+
+**Tests.** `testing/known/settled/lens13_librarian_takes_a_serial_number_for_the_time.py`.

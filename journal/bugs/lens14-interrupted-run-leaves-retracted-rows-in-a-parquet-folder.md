@@ -8,8 +8,10 @@
 
 **What it breaks.** P44, Q18.
 
-**Cause, from reading that commit.** `table/src/dataset.rs:116` writes months before noting that.
+**Cause.** `table/src/dataset.rs:116` writes months before noting that.
 
-**A fix to try.** First mark those stations as unfinished.
+**Fix.** The months that are about to change are written down, with the files that they will be made from, before any is touched.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** The state is saved twice for each run that changes anything.
+
+**Tests.** `testing/known/settled/lens14_interrupted_run_leaves_retracted_rows_in_a_parquet_folder.py`, and crates/table/tests/shortcuts, the seeded property test.

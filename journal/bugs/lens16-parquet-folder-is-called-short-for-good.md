@@ -8,8 +8,10 @@
 
 **What it breaks.** P108, Q18.
 
-**Cause, from reading that commit.** `table/src/dataset.rs:253`.
+**Cause.** `table/src/dataset.rs:253`.
 
-**A fix to try.** Write the station again when a lacking file changes.
+**Fix.** A lack is noted for each file, and not for its station. A file whose start is not yet sure, as a compressed one's never is, has all its months written again when it grows.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** A compressed log that grows has all its own months written each time.
+
+**Tests.** `testing/known/settled/lens16_parquet_folder_is_called_short_for_good.py`, and crates/table/tests/shortcuts, the seeded property test.

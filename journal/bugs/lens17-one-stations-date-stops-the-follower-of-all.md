@@ -8,8 +8,10 @@
 
 **What it breaks.** P35, Q14.
 
-**Cause, from reading that commit.** `table/src/session.rs:205` fails the whole table.
+**Cause.** `table/src/session.rs:205` fails the whole table.
 
-**A fix to try.** Leave that file out, as a lack.
+**Fix.** A file whose dates are ambiguous is left out, as a lack, and the rest are written. A follower gets its rows once the order is known.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** Such a query now exits 3, and not 1.
+
+**Tests.** `testing/known/settled/lens17_one_stations_date_stops_the_follower_of_all.py`, and crates/table/tests/shortcuts, the seeded property test.

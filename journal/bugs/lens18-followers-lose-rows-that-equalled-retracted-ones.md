@@ -8,8 +8,10 @@
 
 **What it breaks.** Q172, Q173, Q19.
 
-**Cause, from reading that commit.** `cli/src/commands/tail/follow.rs:370` and `table/src/session.rs:229` count left-out rows as given.
+**Cause.** `cli/src/commands/tail/follow.rs:370` and `table/src/session.rs:229` count left-out rows as given.
 
-**A fix to try.** Note them as owed.
+**Fix.** Logs that have grown side by side no longer take each other's rows, as in [lens10](lens10-retracting-one-gauge-takes-the-rows-of-another.md). For `tail` that holds within one pattern too. `rows --follow` notes each row that it leaves out as owed, and looks again whenever what is retracted changes.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** `tail --follow` does not note them. If it follows only a true copy, and the retraction of the original is undone, the rows that it left out with a warning never come.
+
+**Tests.** `testing/known/settled/lens18_followers_lose_rows_that_equalled_retracted_ones.py`, and crates/table/tests/shortcuts, the seeded property test.

@@ -8,8 +8,10 @@
 
 **What it breaks.** P171, P82.
 
-**Cause, from reading that commit.** `reader/src/list/every_file.rs:80,96` drops suspect versions, and warns only of the latest.
+**Cause.** `reader/src/list/every_file.rs:80,96` drops suspect versions, and warns only of the latest.
 
-**A fix to try.** Raise a doubt for each undecided version.
+**Fix.** `every_file` raises a doubt for any version of a name that awaits a decision, whatever has been saved since. `--gaps` then says `waiting`.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** `rows` exits 3 until an admin has vouched for those versions or retracted them.
+
+**Tests.** `testing/known/settled/lens2_rows_drops_suspect_versions_in_silence.py`.

@@ -8,8 +8,10 @@
 
 **What it breaks.** Q18, B14.
 
-**Cause, from reading that commit.** `table/src/dataset.rs:106,118` records unfetched files as written.
+**Cause.** `table/src/dataset.rs:106,118` records unfetched files as written.
 
-**A fix to try.** Never record or delete for a failed fetch.
+**Fix.** A station keeps its months unless every file that they were made from could be read and listed. A file that failed is never noted as written. The folder's state names the version of the rules, so one that `2e17df333` wrote is written again once.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** With `--stale`, a station whose old file has rotted for good stays as it was, until that file is retracted.
+
+**Tests.** `testing/known/settled/lens3_offline_run_empties_a_parquet_folder_for_good.py`, and crates/table/tests/shortcuts, the seeded property test.

@@ -8,8 +8,10 @@
 
 **What it breaks.** Q13, Q17.
 
-**Cause, from reading that commit.** `reader/src/list/as_written.rs:54` takes only parts.
+**Cause.** `reader/src/list/as_written.rs:54` takes only parts.
 
-**A fix to try.** Take whole objects too.
+**Fix.** A retracted object that was put is compared too, with the later files of other names. An earlier file, and a correction that is put in its place, keep their rows, as they do for `get`.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** Retracted uploads are fetched until they are settled.
+
+**Tests.** `testing/known/settled/lens5_rows_of_a_retracted_upload_come_back_in_the_table.py`, and `a_retracted_file_takes_no_row_from_one_that_it_spares` in crates/table/tests/tables.rs.

@@ -8,8 +8,10 @@
 
 **What it breaks.** Q231, P44, Q4.
 
-**Cause, from reading that commit.** `table/src/table.rs:48,67` takes in retracted files.
+**Cause.** `table/src/table.rs:48,67` takes in retracted files.
 
-**A fix to try.** Leave them out of both checks.
+**Fix.** Retracted files and retracted parts have no say in the order of dates, or in which columns exist, and no line of theirs is quoted. The cache of a file is made again when its cuts change.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** A file is read once more after a retraction.
+
+**Tests.** `testing/known/settled/lens8_retracted_file_stops_rows_and_shows_a_guest_its_row.py`, and `an_order_of_dates_is_not_borrowed_from_a_retracted_file_or_against_a_files_own_rows` in crates/table/tests/tables.rs.

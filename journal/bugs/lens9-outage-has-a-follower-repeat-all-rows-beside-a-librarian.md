@@ -8,8 +8,10 @@
 
 **What it breaks.** P170, P173, B14.
 
-**Cause, from reading that commit.** `cli/src/commands/rows/serve.rs:84` takes a station that it could not list for empty; `table/src/session.rs:229`, `dataset.rs:225`.
+**Cause.** `cli/src/commands/rows/serve.rs:84` takes a station that it could not list for empty; `table/src/session.rs:229`, `dataset.rs:225`.
 
-**A fix to try.** Leave such a station as it was.
+**Fix.** A listing names the stations that it is unsure of. A folder leaves those as they are, and a follower never forgets what it has had. A station that could not be listed at the alarm's start gets its last rows when it can be, and not its history.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** None.
+
+**Tests.** `testing/known/settled/lens9_outage_has_a_follower_repeat_all_rows_beside_a_librarian.py`, and crates/table/tests/shortcuts, the seeded property test.

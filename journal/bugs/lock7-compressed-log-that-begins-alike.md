@@ -1,13 +1,15 @@
 # lock7: a follower leaves out a compressed log that begins as another does
 
-Status: replaced by [Following by the table](../following-by-the-table.md)
+**Who found it.** The model tester `lock`. It was a hole in the fix of hub5.
 
-**Found by** a model that attacked the readers' newest fixes. It is a hole in the fix of hub5.
+**How it showed.** `tail --follow` left out a second gauge's dry log, if that was compressed or saved whole.
 
-**How it showed.** Yesterday's dry morning was left out, since today's undated log had the same rows so far. So was a second gauge's dry log.
+**Cause.** Such a file was always taken for a backup, since its bytes and labels can be those of one.
 
-**Cause.** Any 256 bytes that were all of another file passed for a repeat.
+**Fix.** Unless it is named after the other, it passes for a backup only if the rows that it shares have values that change, and it has no row of its own among them. Otherwise both are printed, with a warning. See [Twins](../following-by-the-table.md#twins).
 
-**Partly fixed.** A stretch must now have a date, or be all of the compressed file. A second gauge's log that only begins the first's has the same bytes and labels as a backup, so that is still left out, with a warning. Printing it would bring back mill1.
+**What is left.** Two gauges whose values change in step for the whole of a compressed file are still taken for one, with a warning. Printing those would bring back mill1.
 
-**Test.** Its script in `testing/known/bugs`.
+**Cost.** A backup of a log whose values never change is printed again.
+
+**Tests.** The three scripts `testing/known/settled/lock7_*`.

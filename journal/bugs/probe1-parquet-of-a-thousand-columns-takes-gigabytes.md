@@ -8,8 +8,10 @@
 
 **What it breaks.** P111, Q21.
 
-**Cause, from reading that commit.** `crates/table/src/write/arrow.rs:79`: `memory_size` counts each column's empty dictionary, so every batch becomes a group of rows.
+**Cause.** `crates/table/src/write/arrow.rs:79`: `memory_size` counts each column's empty dictionary, so every batch becomes a group of rows.
 
-**A fix to try.** Measure from an empty group's size, and turn dictionaries off in wide tables.
+**Fix.** A table of over 256 columns has no dictionaries for its loggers' columns, so its groups of rows are of full size.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** None was seen. In one run of a test build it took 118 MiB for 980 MiB, and the file had 3 MB for 128 MB. With one instrument of 1,260 columns it took 335 MiB.
+
+**Tests.** `testing/known/settled/probe1_parquet_of_a_thousand_columns_takes_gigabytes.py`.

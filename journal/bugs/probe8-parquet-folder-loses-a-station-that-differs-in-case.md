@@ -8,8 +8,10 @@
 
 **What it breaks.** P171, Q18.
 
-**Cause, from reading that commit.** `crates/table/src/dataset.rs:204`.
+**Cause.** `crates/table/src/dataset.rs:204`.
 
-**A fix to try.** Refuse, as `get -r` does.
+**Fix.** On a disk that ignores case, a station whose name is taken gets a folder such as `weir~2`, which the state remembers. Refusing would have let one station stop all the others.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** None.
+
+**Tests.** `testing/known/settled/probe8_parquet_folder_loses_a_station_that_differs_in_case.py`.

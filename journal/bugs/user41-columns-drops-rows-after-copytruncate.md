@@ -6,8 +6,10 @@
 
 **What it breaks.** P170, P171.
 
-**Cause, from reading that commit.** `crates/table/src/scan.rs:425`; `table.rs:102` warns only of used sources.
+**Cause.** `crates/table/src/scan.rs:425`; `table.rs:102` warns only of used sources.
 
-**A fix to try.** Exit 3.
+**Fix.** A log with no header is read under that of the last file which had its name, if its rows have the same shape, and `rows` says so. Rows that are still unnamed are a lack under `--columns`, unless they only repeat others.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** If a librarian has left that earlier file out of a period, the query is asked again of every file.
+
+**Tests.** `testing/known/settled/user41_columns_drops_rows_after_copytruncate.py`, and `a_log_with_no_header_takes_that_of_the_log_before_it_and_of_no_other` in crates/table/tests/tables.rs.

@@ -6,8 +6,10 @@
 
 **What it breaks.** P171, P173.
 
-**Cause, from reading that commit.** `crates/rows/src/reach.rs:64` trusts a date guessed without the header.
+**Cause.** `crates/rows/src/reach.rs:64` trusts a date guessed without the header.
 
-**A fix to try.** Give no span for a guessed number.
+**Fix.** The librarian gives no span to rows with no header that could have a date in parts. The parser's version was raised, so older indexes are not believed, and are made again.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** Such logs are fetched whole for a period. Each librarian indexes once more.
+
+**Tests.** `testing/known/settled/user48_librarian_makes_a_period_lose_its_rows.py`.

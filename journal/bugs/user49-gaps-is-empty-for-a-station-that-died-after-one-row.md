@@ -6,8 +6,10 @@
 
 **What it breaks.** ROWS.md.
 
-**Cause, from reading that commit.** `crates/table/src/gaps.rs:72,101`.
+**Cause.** `crates/table/src/gaps.rs:72,101`.
 
-**A fix to try.** Report it, as for `no_rows`.
+**Fix.** The time before and after a lone row is listed, with no count of missing rows.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** None.
+
+**Tests.** `testing/known/settled/user49_gaps_is_empty_for_a_station_that_died_after_one_row.py`, and `a_gap_is_listed_beside_a_lone_row_and_beside_a_longer_gap` in crates/table/tests/tables.rs.

@@ -6,8 +6,10 @@
 
 **What it breaks.** ROWS.md: `unheard`.
 
-**Cause, from reading that commit.** `crates/table/src/gaps.rs:111`.
+**Cause.** `crates/table/src/gaps.rs:111`.
 
-**A fix to try.** Ask whether anything later arrived.
+**Fix.** A last gap is `unheard` unless the station has a later row, in the period or not.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** None.
+
+**Tests.** `testing/known/settled/user50_gaps_calls_rows_on_a_silent_gateway_never_recorded.py`, `testing/known/settled/lens7_gaps_calls_rows_that_wait_on_a_gateway_never_recorded.py`, and `a_gap_is_listed_beside_a_lone_row_and_beside_a_longer_gap` in crates/table/tests/tables.rs.

@@ -6,8 +6,10 @@
 
 **What it breaks.** ROWS.md.
 
-**Cause, from reading that commit.** `crates/table/src/table.rs:52`.
+**Cause.** `crates/table/src/table.rs:52`.
 
-**A fix to try.** Say what was assumed.
+**Fix.** A file takes the order of its station's like files only if its own rows lie no closer together in another, and `rows` then says so. Otherwise it is left out, with exit 3.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** Daily files of the first twelve days of a month draw one warning for each station, until `--dates` is given.
+
+**Tests.** `testing/known/settled/user52_ambiguous_dates_take_another_files_order.py`, and `an_order_of_dates_is_not_borrowed_from_a_retracted_file_or_against_a_files_own_rows` in crates/table/tests/tables.rs.

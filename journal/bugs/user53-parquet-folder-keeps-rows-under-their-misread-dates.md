@@ -6,8 +6,10 @@
 
 **What it breaks.** P170.
 
-**Cause, from reading that commit.** `crates/table/src/dataset.rs:149` ignores orders.
+**Cause.** `crates/table/src/dataset.rs:149` ignores orders.
 
-**A fix to try.** Keep orders in its state.
+**Fix.** The folder's state has the order and the header that each file was read by. If either changes, all the station's months are written again.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** None.
+
+**Tests.** `testing/known/settled/user53_parquet_folder_keeps_rows_under_their_misread_dates.py`, and crates/table/tests/shortcuts, the seeded property test.

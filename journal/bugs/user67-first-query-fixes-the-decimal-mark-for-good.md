@@ -6,8 +6,10 @@
 
 **What it breaks.** P170.
 
-**Cause, from reading that commit.** `crates/table/src/scan.rs:150`.
+**Cause.** `crates/table/src/scan.rs:150`.
 
-**A fix to try.** Cache no head of few rows.
+**Fix.** The parser lets no stretch of the cache end while its header rests on too few rows. A folder writes such a file's months again when it grows. Older caches are not read.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** A file of under 24 rows is fetched whole whenever it has grown.
+
+**Tests.** `testing/known/settled/user67_first_query_fixes_the_decimal_mark_for_good.py`, `testing/known/settled/lens20_cache_turns_levels_into_text.py`, and crates/table/tests/shortcuts, the seeded property test.

@@ -6,8 +6,10 @@
 
 **What it breaks.** ROWS.md.
 
-**Cause, from reading that commit.** `crates/table/src/gaps.rs:75`.
+**Cause.** `crates/table/src/gaps.rs:75`.
 
-**A fix to try.** Ignore a side with one step.
+**Fix.** A side with one step is no interval, if the other side has more.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** None.
+
+**Tests.** `testing/known/settled/user68_gap_hides_beside_a_longer_one.py`, and `a_gap_is_listed_beside_a_lone_row_and_beside_a_longer_gap` in crates/table/tests/tables.rs.

@@ -235,12 +235,20 @@ impl Followed for Errands {
                 self.origins.insert(place, origin);
             }
         }
-        let are_plain = [one, other].iter().all(|&at| Compression::of(&self.files[at].stat().name).is_none());
+        let names = [one, other].map(|at| labelled(&self.files[at].stat().name));
+        let are_plain = names.iter().all(|it| Compression::of(it).is_none());
+        // As `level.csv.1.gz` is after `level.csv`.
+        let is_named_after_it = names[0].starts_with(&names[1]) || names[1].starts_with(&names[0]);
         Ok(match (&self.origins[&one], &self.origins[&other]) {
-            (Some(one), Some(other)) if one.is_beside(other) => {
-                if are_plain && one.has_grown == other.has_grown { Kinship::Apart } else { Kinship::Unlike }
-            }
+            (Some(one), Some(other)) if !one.is_beside(other) => Kinship::Tied,
+            (Some(one), Some(other)) if are_plain && one.has_grown == other.has_grown => Kinship::Apart,
+            (Some(_), Some(_)) if !is_named_after_it => Kinship::Unlike,
             _ => Kinship::Tied,
         })
     }
+}
+
+/// The name that a file had before it was put aside.
+pub fn labelled(name: &str) -> String {
+    blindmesh_seal::name_before_aside(name).map_or_else(|| name.to_owned(), |it| it.0)
 }

@@ -12,7 +12,7 @@ use futures_util::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use super::compare::{Compared, ComparedFile};
+use super::compare::{Compared, ComparedFile, labelled};
 use super::packed::{begins_a_member, compression_shown};
 use super::rows::{CHUNK_BYTES, Cutter};
 use crate::commands::logger_files::is_no_text;
@@ -166,8 +166,6 @@ impl Sifter {
             said.extend(repeats.has_any().then_some(may_repeat));
             return said;
         }
-        let labelled =
-            |name: &str| blindmesh_seal::name_before_aside(name).map_or_else(|| name.to_owned(), |it| it.0);
         for other in repeats
             .givers
             .iter()
