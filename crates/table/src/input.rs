@@ -43,7 +43,7 @@ pub struct LoggerFile {
     pub cuts: Vec<Range<u64>>,
     /// Whether it is here only so that the rows of its cuts are left out of the others.
     pub is_retracted: bool,
-    /// If so, the keys of the files that are no copies of it, whatever rows they have.
+    /// If so, the keys or the names of the files that are no copies of it, whatever rows they have.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub spares: BTreeSet<String>,
     /// And what an admin settles, so that it spares all.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use anyhow::Result;
 
 use crate::input::{Listing, Mesh};
-use crate::query::Span;
+use crate::query::{DAY, Span};
 use crate::record::Record;
 use crate::session::{Keeps, Purpose, Session, Windows, everywhere};
 use crate::table::Table;
@@ -116,6 +116,13 @@ impl<'a> Last<'a> {
                     "clock",
                     format!("The clock of {} has been reset, so these are not its last rows.", file.name),
                 );
+            }
+        }
+        let a_year_on = jiff::Timestamp::now().as_microsecond() + 366 * DAY;
+        for last in self.records.values().filter_map(|it| Some(Record(it.back()?))) {
+            if let Some(time) = last.time().filter(|it| it.at > a_year_on) {
+                let (name, time) = (&files[last.file()].name, time.words());
+                notes.warn("clock", format!("{name} has a row of {time}. If its clock was wrong, that hides the true last rows, and --until passes over it."));
             }
         }
         let table = &self.table;

@@ -162,8 +162,11 @@ impl<'a> Once<'a> {
             by_values.entry(record.values()).or_default().insert(record.file());
         }
         let bearing_on = |record: Record, retracted: Option<&BTreeSet<usize>>| {
-            let key = &table.files[record.file()].version.key;
-            retracted?.iter().map(|&at| &table.files[at]).find(|it| !it.spares.contains(key))
+            let file = &table.files[record.file()];
+            retracted?
+                .iter()
+                .map(|&at| &table.files[at])
+                .find(|it| !it.spares.contains(&file.version.key) && !it.spares.contains(&file.name))
         };
         let shown = records.filter(|it| !it.is(RETRACTED));
         for record in shown.clone().filter(|&it| !is_a_copy(it)).chain(shown.filter(|&it| is_a_copy(it))) {

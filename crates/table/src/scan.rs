@@ -573,9 +573,11 @@ impl Lines<'_> {
             if matches!(trouble.what, What::Remark(Remark::NoTimeOfDay(_))) {
                 trouble.span.1 = trouble.span.1.saturating_add(DAY);
             }
+            if self.job.file.is_retracted && trouble.what != What::Retracted {
+                continue;
+            }
             self.stretch.reach.widen(trouble.span);
             let (troubles, window) = (&mut self.out.troubles, self.job.window);
-            let is_told = is_told && (!self.job.file.is_retracted || trouble.what == What::Retracted);
             if !is_told || !(window.follows || window.times.meets(trouble.span)) {
                 continue;
             }

@@ -190,7 +190,10 @@ impl Table<'_> {
                 }
             }
             let name = if file.is_retracted {
-                format!("What is retracted of {}", file.name)
+                format!(
+                    "What is retracted of {} (which `blindmesh settle {}` would pass over)",
+                    file.name, file.settled_by
+                )
             } else {
                 file.name.clone()
             };

@@ -1,5 +1,7 @@
 //! A reader's files, as a table of rows is told of them.
 
+use std::collections::BTreeSet;
+
 use blindmesh_node::{File, ObjectId, ReadError, Reader, RetractedFile, Written};
 pub use blindmesh_rows::is_no_text;
 use blindmesh_table::{Gap, LoggerFile, Version};
@@ -14,15 +16,22 @@ pub async fn describe(file: &File, follows: Option<ObjectId>) -> Result<(LoggerF
 pub async fn retracted_beside(
     reader: &Reader,
     station: &str,
-    shown: Vec<&File>,
+    shown: Vec<&(LoggerFile, File)>,
     is_one_of_them: impl Fn(&str) -> bool,
 ) -> Result<Vec<(LoggerFile, File)>, ReadError> {
     let describe = |RetractedFile { written, settled_by, spares }| {
         let (described, file) = as_written(written.file.stat().name.clone(), written);
-        let (settled_by, spares) = (settled_by.to_string(), spares.iter().map(ToString::to_string).collect());
+        // A name stands for all its files, since one that is overwritten has thousands.
+        let borne = (0..shown.len()).filter(|at| !spares.contains(at));
+        let borne = BTreeSet::from_iter(borne.map(|at| &shown[at].0.name));
+        let words =
+            |it: &LoggerFile| if borne.contains(&it.name) { it.version.key.clone() } else { it.name.clone() };
+        let (settled_by, spares) =
+            (settled_by.to_string(), spares.iter().map(|&at| words(&shown[at].0)).collect());
         (LoggerFile { is_retracted: true, settled_by, spares, ..described }, file)
     };
-    let all = reader.retracted_files(station, shown.into_iter(), is_one_of_them).await?;
+    let files = Vec::from_iter(shown.iter().map(|it| &it.1));
+    let all = reader.retracted_files(station, files.into_iter(), is_one_of_them).await?;
     Ok(all.into_iter().map(describe).filter(|it| !is_no_text(&it.0.name)).collect())
 }
 

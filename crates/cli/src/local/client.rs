@@ -135,7 +135,7 @@ impl Client {
     pub fn following<T>(
         mut self,
         folder: &Folder,
-        may_pass: fn(&Failure) -> bool,
+        may_pass: impl Fn(&Failure) -> bool,
         mut work: impl FnMut(&Self) -> Result<T>,
     ) -> Result<T> {
         let (mut backoff, mut said) = (WHILE_BUSY, String::new());
@@ -144,7 +144,7 @@ impl Client {
                 Err(error) if error.is::<Stopped>() => {
                     "The node has stopped. This goes on without it.".to_owned()
                 }
-                Err(error) if error.downcast_ref().is_some_and(may_pass) => {
+                Err(error) if error.downcast_ref().is_some_and(&may_pass) => {
                     format!("This will be tried again: {error}")
                 }
                 outcome => return outcome,

@@ -1,10 +1,10 @@
 //! Files with nothing cut out, for a reader of rows. A retracted part may have a file's header, and its rows may recur elsewhere.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
 
-use blindmesh_seal::ObjectId;
+use blindmesh_seal::{ObjectId, name_before_aside};
 
 use crate::catalog::Object;
 use crate::resolve::layout::{Layout, Lookup, Parts, fingerprint};
@@ -27,13 +27,13 @@ pub struct RetractedFile {
     pub written: Written,
     /// What an admin settles, to say that no file has copies of them.
     pub settled_by: ObjectId,
-    /// The ids of the files that are known to have none.
-    pub spares: BTreeSet<ObjectId>,
+    /// The places among the others of those that are known to have none.
+    pub spares: BTreeSet<usize>,
 }
 
-/// What the labels say of a retracted file.
+/// What the labels say of a file.
 struct Source {
-    /// Its last retracted part.
+    /// Its last part, or the last that is retracted.
     last: Object,
     start: Object,
     names: BTreeSet<String>,
@@ -106,28 +106,30 @@ impl Reader {
             }
             Ok(all)
         });
-        let (others, mut all) = (Arc::<[_]>::from_iter(others.map(|it| it.layout.clone())), Vec::new());
-        for (source, mut file) in found.await? {
-            if source.last.details.part.is_none() || !source.names.iter().any(|it| is_one_of_them(it)) {
+        let found = found.await?;
+        let bears_on_all =
+            |it: &Source| it.last.details.part.is_some() && it.names.iter().any(|it| is_one_of_them(it));
+        if found.iter().all(|it| bears_on_all(&it.0)) {
+            return Ok(found.into_iter().map(|it| it.1).collect());
+        }
+        let (layouts, mut all) = (Vec::from_iter(others.map(|it| it.layout.clone())), Vec::new());
+        let count = layouts.len();
+        let others =
+            reader.query(move |snapshot, visibility| Files { snapshot, visibility }.lives_of(&layouts));
+        let others = Arc::new(others.await?);
+        for (source, mut file) in found {
+            if !bears_on_all(&source) {
                 let others = others.clone();
                 let spares = reader.query(move |snapshot, visibility| {
                     let (files, mut spares) = (Files { snapshot, visibility }, BTreeSet::new());
-                    for other in others.iter() {
-                        let mut last = other.last_part().as_deref().cloned();
-                        snapshot.versions(&other.stat.name, |it| {
-                            last = last.take().or(Some(it).filter(|it| it.key.id == other.stat.id));
-                            Ok(last.is_none())
-                        })?;
-                        if !last.map_or(Ok(true), |it| files.may_be_a_copy(&it, &source))? {
-                            spares.insert(other.stat.file.unwrap_or(other.stat.id));
-                        }
+                    for (place, other) in others.iter() {
+                        spares.extend((!files.may_be_a_copy(other, &source)?).then_some(*place));
                     }
                     Ok(spares)
                 });
                 file.spares = spares.await?;
             }
-            let is_spared = |it: &Arc<Layout>| file.spares.contains(&it.stat.file.unwrap_or(it.stat.id));
-            all.extend((!others.iter().all(is_spared)).then_some(file));
+            all.extend((file.spares.len() < count).then_some(file));
         }
         Ok(all)
     }
@@ -188,24 +190,47 @@ impl Files<'_> {
         Ok(Some((Source { last, start, names, merged_into }, cuts)))
     }
 
-    /// Whether the file that ends with this object can have taken rows from a retracted one.
-    fn may_be_a_copy(self, last: &Object, source: &Source) -> Result<bool> {
-        let (start, is_put) =
-            (self.start_of(last)?.unwrap_or_else(|| last.clone()), last.details.part.is_none());
+    /// Each of these files that the catalog has, with its place among them.
+    fn lives_of(self, layouts: &[Arc<Layout>]) -> Result<Vec<(usize, Source)>> {
+        let (mut whole, mut all) = (HashMap::new(), Vec::new());
+        for name in
+            BTreeSet::from_iter(layouts.iter().filter(|it| it.stat.file.is_none()).map(|it| &it.stat.name))
+        {
+            self.snapshot.versions(
+                &name_before_aside(name).map_or_else(|| name.clone(), |it| it.0),
+                |it| {
+                    whole.insert(it.key.id, it);
+                    Ok(true)
+                },
+            )?;
+        }
+        for (place, layout) in layouts.iter().enumerate() {
+            let last = layout.last_part().as_deref().cloned().or_else(|| whole.remove(&layout.stat.id));
+            let Some(last) = last else { continue };
+            let (start, names) =
+                (self.start_of(&last)?.unwrap_or_else(|| last.clone()), self.names_of(&last)?);
+            all.push((place, Source { last, start, names, merged_into: Vec::new() }));
+        }
+        Ok(all)
+    }
+
+    /// Whether a file can have taken rows from a retracted one.
+    fn may_be_a_copy(self, Source { last, start, names, .. }: &Source, source: &Source) -> Result<bool> {
+        let is_put = last.details.part.is_none();
         let is_tied = last.key_of_file().is_some_and(|it| source.merged_into.contains(&it));
         if is_tied || start.key.id == source.start.key.id {
             return Ok(true);
         }
         let are_logs = !is_put && source.last.details.part.is_some();
-        Ok(if self.is_later(&source.start, &start)? {
+        Ok(if self.is_later(&source.start, start)? {
             // A card that knew nothing of a watched file may have saved its very rows again.
-            are_logs && !self.is_on_disk_of(&start, &source.start)?
-        } else if !self.names_of(last)?.is_disjoint(&source.names) {
+            are_logs && !self.is_on_disk_of(start, &source.start)?
+        } else if !names.is_disjoint(&source.names) {
             // What is put in its place is most likely there to correct it.
             !is_put
         } else {
             // Two logs that have grown side by side are two instruments'.
-            !(are_logs && start.part_end() < last.part_end() && self.is_later(&source.last, &start)?)
+            !(are_logs && start.part_end() < last.part_end() && self.is_later(&source.last, start)?)
         })
     }
 }

@@ -118,7 +118,8 @@ impl Dataset {
         let (files, query) = (&listing.files, session.query);
         let asked = format!("{} {:?} {:?} {:?}", query.reading(), query.since, query.until, query.columns);
         session.take_up(files, mesh)?;
-        self.months.make_room_for(files.iter().map(LoggerFile::station));
+        let listed = BTreeSet::from_iter(files.iter().map(LoggerFile::station));
+        self.months.make_room_for(listed.iter().copied());
         let is_another_query = self.state.query != asked;
         let mut is_afresh = is_another_query;
         loop {
@@ -128,10 +129,9 @@ impl Dataset {
             } else {
                 self.changes(session, listing, mesh)?
             };
-            // A file that a listing may only have missed has every month of its station written again.
+            // A station is written whole if a file has gone, and an unsure listing may only have missed that.
             let mut held = BTreeSet::from_iter(listing.unsure.iter().map(String::as_str).filter(|&it| {
-                let is_listed = files.iter().any(|file| file.station() == it);
-                (!is_listed || changes.windows.get(it).is_some_and(|it| it.times == Span::ALWAYS))
+                (!listed.contains(it) || changes.windows.get(it).is_some_and(|it| it.times == Span::ALWAYS))
                     && !self.months.of(it).is_empty()
             }));
             changes.windows.retain(|station, _| !held.contains(station));
@@ -174,8 +174,7 @@ impl Dataset {
                 self.state.folders.clone_from(&self.months.names);
                 self.save()?;
             }
-            let stations = files.iter().map(LoggerFile::station).chain(held.iter().copied());
-            let written = self.months.keep_only(BTreeSet::from_iter(stations).into_iter())?
+            let written = self.months.keep_only(listed.union(&held).copied())?
                 + self.months.write(&table, (&self.state.columns, &places), &changes.windows, &mut notes)?;
             if is_changed {
                 let done =

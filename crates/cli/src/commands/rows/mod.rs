@@ -6,6 +6,7 @@
 mod remote;
 mod serve;
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::io::{self, IsTerminal};
 use std::path::{Path, PathBuf};
@@ -228,6 +229,7 @@ impl Args {
         let shortcuts = if self.gaps { Shortcuts::None } else { self.stale.shortcuts() };
         // A follower and a dataset remember which files there were.
         let period = self.query()?.written_period().filter(|_| !self.follow && self.folder().is_none());
+        let has_listed = Cell::new(false);
         let mut run = |client: &Client, period: Option<(i64, i64)>| {
             let files =
                 Files { pattern: self.pattern.clone(), period, demand, shortcuts, follow: self.follow };
@@ -238,6 +240,7 @@ impl Args {
             loop {
                 let (listing, mut said, refusal) = remote.listing()?;
                 let mut is_short = false;
+                has_listed.set(true);
                 if let Some(listing) = listing {
                     match &last {
                         Some((earlier, its_notes)) if *earlier == listing => said.extend(its_notes.clone()),
@@ -263,7 +266,11 @@ impl Args {
         };
         let client = context.client()?;
         if self.follow {
-            return client.following(&context.folder, |it| it.is_lack, |client| run(client, None));
+            return client.following(
+                &context.folder,
+                |it| it.is_lack || has_listed.get(),
+                |client| run(client, None),
+            );
         }
         match run(&client, period) {
             Err(error) if error.is::<NeedsEveryFile>() => run(&client, None),

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::Instant;
 
 use anyhow::{Context as _, Result, ensure};
+use blindmesh_node::upgrade::TRIAL_FILE;
 use blindmesh_node::{Demand, Doubt, Doubts, File, Flaw, FormerFile, Node, Reader, Shortcuts, Step, Want};
 use blindmesh_table::{LoggerFile, Version};
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
@@ -18,7 +19,6 @@ use crate::selection::Selection;
 
 pub const PAGE_FILES: usize = 16_384;
 const PREFIXES_AT_ONCE: usize = 12;
-const TRIAL_FILE: &str = "blindmesh-release.txt";
 
 #[derive(Serialize, Deserialize)]
 pub struct Files {
@@ -104,7 +104,9 @@ impl Call for Files {
                 demand.accept_absence(&self.pattern, &known)?;
                 anyhow::bail!("no name matches {:?}: see `blindmesh ls`", self.pattern);
             }
-            for page in found.files.chunks(PAGE_FILES) {
+            // A retracted file may name thousands that it spares.
+            let lots = found.files.chunk_by(|one, next| !one.0.is_retracted && !next.0.is_retracted);
+            for page in lots.flat_map(|it| it.chunks(PAGE_FILES)) {
                 caller.output.message(&Reply::Page(page.iter().map(|it| it.0.clone()).collect())).await?;
             }
             caller.output.message(&found.verdict(&reader, &known, is_listed)).await?;
@@ -144,11 +146,11 @@ async fn find(reader: &Reader, selection: &Selection, known: &Doubts) -> Result<
         }
     }
     let (mut by_station, mut retracted) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
-    for (described, file) in &found.files {
+    for both @ (described, _) in &found.files {
         by_station
             .entry(described.name.split_inclusive('/').next().unwrap_or_default())
             .or_default()
-            .push(file);
+            .push(both);
     }
     for (station, shown) in by_station {
         retracted.extend(retracted_beside(reader, station, shown, is_wanted).await?);

@@ -162,7 +162,7 @@ async fn files_of(
         }
     }
     // Nobody who follows files has said that they belong together.
-    all.extend(retracted_beside(reader, &prefix, all.iter().map(|it| &it.1).collect(), |_| false).await?);
+    all.extend(retracted_beside(reader, &prefix, all.iter().collect(), |_| false).await?);
     Ok(all)
 }
 
