@@ -1,4 +1,4 @@
-"""The manual's flood alarm, run from its text, while one fault follows another. Every reading is a flood with a level of its own.
+"""The manual's flood alarm, run from its text, while one fault follows another. Every reading is a flood.
 
 Right: it prints each reading since its start once, with its true level and time. With --control there are no faults.
 """
@@ -125,4 +125,5 @@ with Mesh() as mesh:
     within(60, lambda: not expected - Counter(alarms()))
     os.killpg(alarm.pid, signal.SIGKILL)
     missed, extra = expected - Counter(alarms()), Counter(alarms()) - expected
-    verdict(not missed and not extra, f"it misses {len(missed)}: {list(missed)[:3]}, and adds {len(extra)}: {list(extra)[:3]}")
+    told = f"it misses {len(missed)}: {list(missed)[:3]}, and adds {len(extra)}: {list(extra)[:3]}"
+    verdict(not missed and not extra, told)
