@@ -1,9 +1,9 @@
 //! Works out from a table's first lines how it is separated, and which of them are its header.
 
 use crate::cells::{Cells, Splitter};
-use crate::heading::names_a_time;
+use crate::heading::{self, names_a_time};
 use crate::layout::Header;
-use crate::preamble::{DatedLine, channels, is_a_ruler, serial_number, unit_above};
+use crate::preamble::{DatedLine, Shape, channels, is_a_ruler, serial_number, unit_above};
 use crate::time::{self, OfDay, Time};
 use crate::value::{Decimal, Value, is_a_number};
 
@@ -26,8 +26,8 @@ pub struct Head {
     pub lines: usize,
     /// Those of them that could be rows.
     pub doubtful: Vec<usize>,
-    /// How many values the first row has, if there is one.
-    pub row_width: Option<usize>,
+    /// That of the first row, if there is one.
+    pub rows: Option<Shape>,
 }
 
 /// One line that is neither blank nor a comment.
@@ -63,29 +63,39 @@ impl Head {
                 lines = &lines[..end];
                 continue;
             }
-            let is_doubtful = |it: &DatedLine| {
-                head.row_width.is_none_or(|width| [width, head.header.headings.len()].contains(&it.width()))
+            let is_doubtful = |(at, line): &(usize, Option<DatedLine>)| match (line, head.rows) {
+                (None, _) => false,
+                (Some(line), None) => line.has_a_number(),
+                (Some(line), Some(rows)) if is_a_comment(lines[*at]) => {
+                    line.has_a_number() && line.fits(rows)
+                }
+                (Some(line), Some(rows)) => {
+                    let widths = [rows.width, head.header.headings.len()];
+                    line.has_a_number() && widths.iter().any(|&it| line.is_as_wide_as(it))
+                }
             };
-            head.doubtful =
-                above.iter().filter(|it| it.1.as_ref().is_some_and(is_doubtful)).map(|it| it.0).collect();
+            head.doubtful = above.iter().filter(|it| is_doubtful(it)).map(|it| it.0).collect();
             return Some(head);
         }
     }
 
     /// Whether its headings name every value of the first row.
     pub fn fits_its_rows(&self) -> bool {
-        self.row_width.is_none_or(|it| it <= self.header.headings.len())
+        self.rows.is_none_or(|it| it.width <= self.header.headings.len())
     }
 
     fn new(separator: u8, header: Header, lines: usize, row: Option<&Seen>) -> Self {
-        Self { separator, header, lines, doubtful: Vec::new(), row_width: row.map(|it| it.cells.width()) }
+        Self { separator, header, lines, doubtful: Vec::new(), rows: row.map(|it| Shape::of(&it.cells)) }
     }
 
     fn of_last_table(lines: &[&str], are_all: bool) -> Option<Self> {
+        if let Some(head) = Self::of_last_line(lines) {
+            return are_all.then_some(head);
+        }
         let separator = separator(lines);
-        let mut splitter = Splitter::new(separator);
+        let splitter = Splitter::new(separator);
         let texts = lines.iter().enumerate().filter(|it| !is_a_comment(it.1) && !is_a_ruler(it.1));
-        let seen = Vec::from_iter(texts.filter_map(|(at, line)| Seen::of(at, line, &mut splitter)));
+        let seen = Vec::from_iter(texts.filter_map(|(at, line)| Seen::of(at, line, splitter)));
         let mut titles = seen.iter().take(HEADER_LINES).take_while(|it| !it.is_plainly_a_row());
         if let Some(at) = titles.position(|it| it.cells.get(0) == "TOA5") {
             let has_a_row = seen.len() > at + 4 + seen[at..].iter().filter(|it| it.is_a_title()).count();
@@ -113,10 +123,8 @@ impl Head {
                 (head.header.headings, head.header.units) =
                     columns.map(|it| (it.0.to_owned(), it.1.to_owned())).unzip();
             }
-            let comments = lines[..row.at]
-                .iter()
-                .rev()
-                .map_while(|it| Seen::of(0, it.strip_prefix('#')?, &mut splitter));
+            let comments =
+                lines[..row.at].iter().rev().map_while(|it| Seen::of(0, it.strip_prefix('#')?, splitter));
             let fitting = comments.take_while(|it| it.values == 0 && it.cells.width() == row.cells.width());
             let fitting = Vec::from_iter(fitting.take(2));
             // Any sentence may have as many words as a row has values.
@@ -136,6 +144,9 @@ impl Head {
         if let (b' ', Some(date)) = (separator, row.date)
             && OfDay::of(row.cells.get(date + 1)).is_some()
         {
+            if heading::is_any(head.header.headings.get(date + 1).map_or("", String::as_str), &["&", "and"]) {
+                head.header.headings.remove(date + 1);
+            }
             let pieces = 2 + usize::from(time::is_after_noon(row.cells.get(date + 2)).is_some());
             for names in [&mut head.header.headings, &mut head.header.units] {
                 let lacking = row.cells.len().saturating_sub(names.len());
@@ -152,6 +163,19 @@ impl Head {
                 head.header.headings.iter().map(|it| unit_above(it, preamble).to_owned()).collect();
         }
         Some(head)
+    }
+
+    /// Of a preamble that has numbers, and headings under which no row has come yet.
+    fn of_last_line(lines: &[&str]) -> Option<Self> {
+        let at = lines.iter().rposition(|it| !it.trim().is_empty()).filter(|&at| !is_a_comment(lines[at]))?;
+        SEPARATORS.into_iter().filter(|it| lines[at].as_bytes().contains(it)).find_map(|separator| {
+            let seen = |at: usize| Seen::of(at, lines[at], Splitter::new(separator));
+            let names = seen(at).filter(|it| it.values == 0 && it.cells.filled() > 2)?;
+            let is_unlike = |it: Seen| it.cells.filled() <= 2 && it.date.is_none() && it.values < 2;
+            let is_one = names.cells.iter().take(2).any(heading::names_the_time)
+                && (0..at).filter_map(seen).all(is_unlike);
+            is_one.then(|| Self::new(separator, Header::of(names.texts()), at + 1, None))
+        })
     }
 
     fn of_toa5(separator: u8, seen: &[Seen]) -> Self {
@@ -185,7 +209,7 @@ impl Head {
 }
 
 impl Seen {
-    fn of(at: usize, line: &str, splitter: &mut Splitter) -> Option<Self> {
+    fn of(at: usize, line: &str, splitter: Splitter) -> Option<Self> {
         let mut cells = Cells::default();
         if !splitter.split(line, &mut cells) || cells.width() == 0 {
             return None;
@@ -239,6 +263,7 @@ impl Seen {
     fn gives_rdb_widths(&self) -> bool {
         self.cells.iter().all(|cell| match cell.trim_start_matches(|it: char| it.is_ascii_digit()) {
             "s" | "d" | "n" => true,
+            "" => cell.is_empty(),
             kind => kind != cell && ["S", "D", "N"].contains(&kind),
         })
     }
@@ -268,11 +293,12 @@ fn separator(lines: &[&str]) -> u8 {
     );
     // A date shows where a row's cells part, though its fractions have commas.
     let last = sample.iter().find(|it| it.bytes().any(|it| it.is_ascii_digit()));
-    if last.and_then(|it| DatedLine::of(it, b' ')).is_some_and(|it| it.separator == b' ') {
+    if last.and_then(|it| DatedLine::of(it, b' ')).is_some_and(|it| it.separator == b' ' && it.has_a_number())
+    {
         return b' ';
     }
     let score = |separator: u8| {
-        let (mut splitter, mut cells) = (Splitter::new(separator), Cells::default());
+        let (splitter, mut cells) = (Splitter::new(separator), Cells::default());
         let (mut values, mut splits) = (0, 0);
         for line in sample.iter().filter(|it| it.as_bytes().contains(&separator)) {
             splitter.split(line, &mut cells);
@@ -324,8 +350,10 @@ fn headings(above: &[Seen], row: &Seen, separator: u8) -> Option<usize> {
         && names_the_time(&&found)
         && upper.cells.filled() >= above[found].cells.filled()
         && upper.cells.width() >= row.cells.width()
-        && (names_a_time(upper.cells.get(time)) || time::zone_of(above[found].cells.get(time)).is_some())
-        && !upper.cells.get(time).is_empty()
+        && (upper.at + 1 == above[found].at || upper.cells.filled() > 2)
+        && (heading::names_the_time(upper.cells.get(time))
+            || time::zone_of(above[found].cells.get(time)).is_some()
+                && (names_a_time(upper.cells.get(time)) || upper.cells.filled() > 2))
     {
         found -= 1;
     }

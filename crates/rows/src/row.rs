@@ -45,6 +45,7 @@ impl<'a> Row<'a> {
         let timing = &self.layout.timing;
         let hours = timing.hours.as_ref().filter(|_| self.time.has_no_time_of_day());
         (self.follows_zeros.then_some(&Remark::AfterZeros))
+            .or((self.layout.is_spaced && self.is_short()).then_some(&Remark::Shifted))
             .or(hours.map(|it| &it.remark))
             .or(timing.assumed.as_ref())
             .or(self.layout.header.has_new_names.then_some(&Remark::NewNames))
@@ -97,13 +98,14 @@ impl<'a> Row<'a> {
         Value::of(self.text(column), self.layout.decimal)
     }
 
-    /// Keeps as text what only looks like a number: a string of JSON, or a code that would lose its spelling.
-    #[inline]
+    /// Keeps as text what only looks like a number: a code that would lose its spelling, or a string of JSON beside bare numbers.
     fn as_written(&self, column: &Column, plain: Value<'a>) -> Value<'a> {
         let is_text = || {
             let text = self.text(column);
-            self.cells.is_a_string(column.cell)
-                || column.has_codes && (text.len() > 1 && text.starts_with('0') || text.contains('e'))
+            let is_a_string = self.cells.is_a_string(column.cell);
+            let is_like_a_code = || matches!(text.as_bytes(), [b'0', b'0'..=b'9', ..] | [_, b'e', ..]);
+            is_a_string && self.layout.has_bare_numbers
+                || (is_a_string || column.has_codes) && is_like_a_code()
         };
         match plain {
             Value::Number(number) if is_text() && number.is_finite() => Value::Text(self.text(column)),
@@ -124,9 +126,10 @@ impl<'a> Row<'a> {
     /// The same, and `visit` gets each of its [values](Self::values), so that none is read twice.
     #[inline]
     pub fn id_while(&self, mut visit: impl FnMut(Value<'a>)) -> RowId {
+        let has_strings = self.cells.has_strings();
         let values = self.layout.columns.iter().map(|column| {
             let plain = self.plain_value(column);
-            visit(self.as_written(column, plain));
+            visit(if has_strings || column.has_codes { self.as_written(column, plain) } else { plain });
             hash(column.seed, plain)
         });
         RowId(values.fold(self.hash_of_time(self.layout.seed, true), u128::wrapping_add))
