@@ -1,17 +1,19 @@
 //! For a follower that prints lines and not readings: which of its new lines the table does not gain by.
 
-use std::collections::{BTreeSet, HashMap};
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 
 use anyhow::Result;
 use rangemap::RangeSet;
 
-use crate::input::{LoggerFile, Mesh};
+use crate::input::{Listing, LoggerFile, Mesh};
 use crate::once::Once;
+use crate::orders::orders_or_any;
 use crate::plan::{Plan, Window};
 use crate::query::{SECOND, Span};
 use crate::record::{DATED, Record};
-use crate::session::{Keeps, Session, Windows, readable};
+use crate::session::{Keeps, Purpose, Session, Windows, readable};
 use crate::table::Table;
 use crate::trouble::{Notes, What};
 
@@ -20,8 +22,31 @@ pub trait Followed: Mesh {
     /// Those of these bytes of a file that it has been given.
     fn given(&mut self, file: usize, bytes: Range<u64>) -> Result<RangeSet<u64>>;
 
-    /// Whether two files could be those of two instruments.
-    fn are_apart(&mut self, one: usize, other: usize) -> Result<bool>;
+    /// What their labels say of two files.
+    fn kinship(&mut self, one: usize, other: usize) -> Result<Kinship>;
+}
+
+/// Whether two files could be those of two instruments. The least likely comes first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Kinship {
+    /// A name, a marker or a change of cards ties them.
+    Tied,
+    /// Nothing does, but one is compressed, or only one has grown, as with a backup. Their rows must tell.
+    Unlike,
+    /// They lie side by side.
+    Apart,
+}
+
+/// The rows that a file shares with [unlike](Kinship::Unlike) ones.
+#[derive(Default)]
+struct Shared {
+    repeats: Repeats,
+    times: Span,
+    first_values: Vec<u8>,
+    /// Two instruments write equal rows while nothing happens, as on a dry day. Only a copy keeps step with values that change.
+    are_varied: bool,
+    /// The time of the file's first row that is its own, after one that is shared.
+    own_at: Option<i64>,
 }
 
 /// What the table says of one file's new lines.
@@ -79,20 +104,26 @@ impl Session<'_> {
         };
         let old = Vec::from_iter(files.iter().zip(fresh).map(not_fresh));
         let mut window = Window { times: Span::NEVER, follows: true };
-        let first = self.read(files, followed, &Windows::from([(station, window)]), &old, Keeps::Rows)?;
+        let listing = Listing { files: files.to_vec(), ..Listing::default() };
+        let purpose = Purpose { old: &old, ..Purpose::default() };
+        let first = self.read(&listing, followed, &Windows::from([(station, window)]), purpose)?;
         first.scans.iter().filter_map(|it| it.new_times).for_each(|it| window.times.widen(it));
         // The table is made without the bytes that are still to come.
-        let mut shown = files.to_vec();
-        for (place, file) in shown.iter_mut().enumerate().filter(|it| !it.1.is_retracted) {
+        let mut shown = listing.clone();
+        for (place, file) in shown.files.iter_mut().enumerate().filter(|it| !it.1.is_retracted) {
             for bytes in Plan::new(file, &self.indexes[place], window, &old[place]).ranges() {
                 let had = &followed.given(place, bytes.clone())? | &fresh[place];
                 file.cuts.extend(had.gaps(&bytes));
             }
         }
-        let mut table =
-            self.read(&shown, followed, &Windows::from([(station, window)]), &old, Keeps::Lines)?;
+        let mut table = self.read(
+            &shown,
+            followed,
+            &Windows::from([(station, window)]),
+            Purpose { keeps: Keeps::Lines, ..purpose },
+        )?;
         // To know a row again, any order of its date will do.
-        table.orders = self.date_orders_or_any(files);
+        table.orders = orders_or_any(files, &self.indexes);
         // A follower prints nothing of a compressed file that is damaged or unfinished.
         let is_broken = |&at: &usize| table.troubles(at).any(|it| matches!(it.what, What::Unreadable(_)));
         table.omitted = (0..files.len()).filter(is_broken).collect();
@@ -108,20 +139,30 @@ impl Session<'_> {
 
     fn judge(&self, table: &Table, followed: &mut dyn Followed) -> Result<Vec<Repeats>> {
         let mut all = vec![Repeats::default(); table.files.len()];
-        let mut gained = all.clone();
+        let (mut gained, shared) = (all.clone(), RefCell::new(BTreeMap::<usize, Shared>::new()));
         let mut leave_out = |record: Record, givers: &[usize]| {
             let (file, layout) = (record.file(), &table.source_of(record).layout);
             // A day is no sure date for the rows of a file that has no other day, as if each were a bucket's tip.
             let mut times = Span::NEVER;
             let is_a_day = record.time().is_some_and(|it| it.is_a_day);
             self.indexes[file].stretches.iter().take_while(|_| is_a_day).for_each(|it| times.widen(it.times));
-            let mut is_a_twin = !givers.is_empty() && !layout.is_numbered && layout.instrument.is_empty();
-            for &giver in givers.iter().filter(|&&it| it != file && times.0 != times.1) {
-                is_a_twin = is_a_twin && followed.are_apart(file, giver)?;
+            let may_be_a_twin = !givers.is_empty() && !layout.is_numbered && layout.instrument.is_empty();
+            let mut kinship = if may_be_a_twin { Kinship::Apart } else { Kinship::Tied };
+            for &giver in givers.iter().filter(|&&it| may_be_a_twin && it != file && times.0 != times.1) {
+                kinship = kinship.min(followed.kinship(file, giver)?);
             }
-            let (repeats, lines) = (&mut all[file], &table.scans[file].lines);
+            let (mut shared, lines) = (shared.borrow_mut(), &table.scans[file].lines);
+            let repeats = if kinship == Kinship::Unlike {
+                let first = || Shared { first_values: record.values().to_vec(), ..Shared::default() };
+                let shared = shared.entry(file).or_insert_with(first);
+                shared.times.widen(Span::of(record.key().at));
+                shared.are_varied |= shared.first_values != record.values();
+                &mut shared.repeats
+            } else {
+                &mut all[file]
+            };
             let line = lines.binary_search_by_key(&u64::from(record.key().line), |it| it.0);
-            if let (false, Ok(at)) = (is_a_twin, line) {
+            if let (false, Ok(at)) = (kinship == Kinship::Apart, line) {
                 *repeats.lines.entry(lines[at].1).or_default() += 1;
                 repeats.givers.extend(givers.first());
                 repeats.has_retracted |= givers.is_empty();
@@ -133,10 +174,26 @@ impl Session<'_> {
         table.each_by(Once::new(table).telling(&mut leave_out), &mut Notes::default(), |record| {
             let its = &mut gained[record.file()];
             let time = record.time().filter(|_| record.is(DATED));
+            if let Some(shared) = shared.borrow_mut().get_mut(&record.file()) {
+                shared.own_at = shared.own_at.or(time.map(|it| it.at));
+            }
             its.has_undated |= time.is_none();
             its.latest = its.latest.max(time.map(|it| it.at + i64::from(it.offset_s.unwrap_or(0)) * SECOND));
             Ok(())
         })?;
+        for (file, Shared { repeats, times, are_varied, own_at, .. }) in shared.into_inner() {
+            let its = &mut all[file];
+            its.twins.extend(repeats.twins);
+            if are_varied && own_at.is_none_or(|it| !times.has(it)) {
+                repeats
+                    .lines
+                    .into_iter()
+                    .for_each(|(line, count)| *its.lines.entry(line).or_default() += count);
+                its.givers.extend(repeats.givers);
+            } else {
+                its.twins.extend(repeats.givers);
+            }
+        }
         let join = |(it, Repeats { has_undated, latest, .. })| Repeats { has_undated, latest, ..it };
         Ok(all.into_iter().zip(gained).map(join).collect())
     }
