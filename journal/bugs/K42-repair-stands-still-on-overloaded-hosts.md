@@ -6,6 +6,6 @@
 
 **What it breaks.** P19 P98.
 
-**A fix to try.** Hedge a slow fetch after seconds, not eight minutes.
+**What was tried.** Twenty archives were started at once on one core, ten of them emptied, and each ran for 0.3 s in every 1 to 4. All were whole after 154 s. The model tester `tally` tried 21 and 30 archives on one core, and repair always ended, within 142 s. Neither had the lists of thousands of producers.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Likely cause.** With those, [crest1](crest1-mesh-collapses-and-stays-so.md) has this symptom, and so do [K43](K43-overloaded-archives.md) and [fleet1](fleet1-one-object-comes-late.md). All three are fixed. The runs that first showed it cannot be played again, so it has no test of its own, and is not known to be gone.

@@ -1,13 +1,15 @@
-# K43: overloaded archives stood still, or closed each other's connections
+# K43: overloaded archives closed each other's connections
 
-**Who found it.** Runs on overloaded hosts, of older builds. This page is also for K42.
+**Who found it.** Runs on overloaded hosts, of older builds. See [the national storm](../national-storm.md#wrong-guesses). A proxy that delays every message by 2.5 s shows it.
 
-**How it showed.** See [the national storm](../national-storm.md#wrong-guesses) and [the state of the tests](../state-of-the-tests.md). A later attempt started twenty archives at once on one core, ten of them emptied, and let each run for 0.3 s in every 1 to 4. A `put --wait` took 132 s, and all were whole after 154. That is one run, and it showed neither fault.
+**How it showed.** Two archives that dialled each other at once closed both connections, and dialled again in step. In [crest1](crest1-mesh-collapses-and-stays-so.md)'s storm, 8,231 connections were replaced by a crossing dial in 100 s.
 
-**Cause of K43.** Two dials counted as crossed only within two seconds. If a message takes longer, each archive takes the other's dial for a newer one and closes its own, so both are lost, and both dial again in step. Starving archives of processors never showed it. A proxy that delays every message by 2.5 s does.
+**Cause.** Two dials counted as crossed only within two seconds, or until the first was greeted. A dial that ended later was taken for a new start of the peer's, and replaced the connection that the peer had kept. And a new connection whose first heartbeat took over 5.5 s was closed, as was each one after it.
 
-**Partly fixed.** They have also crossed if the peer's greeting has yet to come on the first. Three archives made 70 dials in 30 s and 62 in the next 45 before, and 32 and 4 after. That is one run each. Why four were left is not traced.
+**Fix.** An archive calls off its own dials to a peer once that peer's call has opened. Both cannot do so, since a dial opens at the dialler first. A connection that is closed before its first heartbeat gives the next one twice as long, up to eight times.
 
-**Test.** `a_dial_crosses_one_that_is_not_yet_greeted_however_late_and_replaces_one_that_is`, and K43's script, which is still expected to fail.
+**What lost.** Always keeping the lower id's dial. The higher one could then not get back in after a power cut, until the other had noticed that the old connection was dead.
 
-**K42 is not fixed,** and has no test, since it could not be shown. It may have been K43, or may need the lists of hundreds of producers.
+**Cost.** After such closes, a dead connection to that archive takes longer to be replaced. The archive is reported dark as soon as before.
+
+**Tests.** `testing/known/settled/K43_archives_close_each_others_connections.py`, and `a_peer_that_was_too_busy_to_answer_on_a_new_connection_gets_longer_on_the_next` in `follower/tests/overload.rs`.
