@@ -1,0 +1,27 @@
+"""If the column of hours has the word `interval` in its heading, `rows` dates each row by its day alone, with exit 0 and
+no warning. Right: the rows have their hours.
+"""
+
+# Play: 5 s, steady
+
+import json
+import os
+import sys
+
+sys.excepthook = lambda *error: (sys.__excepthook__(*error), os._exit(2))
+
+from ..mesh import Mesh  # noqa: E402
+from ..outcome import FAULT, verdict  # noqa: E402
+
+NAME = "Interval Start Time" if FAULT else "Start Time"
+FILES = [f"Date,{NAME},Flow\n" + "".join(f"2026-05-04,{hour:02}:00,1.{hour}\n" for hour in range(8, 12))]
+RIGHT = [f"2026-05-04T{hour:02}:00:00" for hour in range(8, 12)]
+
+with Mesh() as mesh:
+    (gauge,) = mesh.usual()
+    for at, text in enumerate(FILES):
+        gauge.put(f"log{at}.csv", text.encode(), "--wait")
+    run = mesh.admin.call("rows", "gauge/log", "--json", check=False)
+    rows = [json.loads(line) for line in run.stdout.splitlines()]
+    found = [row["time"] for row in rows]
+    verdict(found == RIGHT, f"exit {run.returncode} with {found}, and the warnings {run.stderr[:200]}")
