@@ -15,7 +15,7 @@ The condition was that no announced removal is missed, whatever a thief has admi
 ## What is built
 
 1. The first 31 archives of [the first list](lists.md) have **seats**, if it has [six or more](attack-on-seats.md). A restatement gives them anew. A gateway goes by the first list only if its own admission came later, so that its ticket had it.
-2. `blindmesh retire` has an archive sign a **will**, which names an heir. An admin's record carries it, but no admin can make or void one. The first will to arrive stands, and none counts once the card has its archive's removal.
+2. `blindmesh retire` has an archive sign a **will**, which names an heir. An admin's record carries it, but no admin can make or void one. The first will to arrive stood, and none counted once the card had its archive's removal. Equal rosters then gave different seats, so a will [now counts only if every removal had seen it](every-write-opens.md#wills).
 3. A seat's holder makes its read for a gateway **thorough**: it goes on until every other member has answered, or has been silent for four seconds and six round trips. Silence before the read counts.
 4. **A gateway dials nobody if the holders of most seats answer, and three have thorough findings.** Otherwise it waits as before, and a little longer, since it first gives the seats up to six seconds.
 

@@ -8,8 +8,10 @@
 
 **What it breaks.** P6, B5.
 
-**Cause, from reading that commit.** The retired archive takes the record, and shows it ahead to gateways that call it as a witness. They await it although its author is out: `crates/sync/src/membership/awaited.rs:74`. Then they refuse the record itself as unsponsored: `crates/roster/src/merge.rs:74`.
+**Cause.** Two rules disagreed. A gateway awaits a removal whatever has become of its author, since a thief may have removed that author. But it took a record only if its author or its bearer was a member.
 
-**A fix to try.** An archive that knows that it is out should take no new removal. Or let a gateway take a record that it awaits, with its past.
+**Fix.** A record that a machine awaits is taken from anybody, with its past and nothing more (`Roster::merge_awaiting`). The gateway then passes it on, so the whole mesh heeds it. See [the design page](../every-write-opens.md).
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** A thief with a removed admin's laptop, and a removed archive that gateways still call, could already stop them until a restatement. It can now have its backdated removals take effect instead, with the same cure. No removal is undone by that, so it reads nothing more. The threat model says so.
+
+**Tests.** `latch1` in `testing/known/settled`, and `a_removal_that_is_awaited_is_taken_though_its_author_and_its_bearer_are_out_and_no_other_record_is`.

@@ -8,8 +8,10 @@
 
 **What it breaks.** P86, Q87.
 
-**Cause, from reading that commit.** `keep` signs the whole profile again: `crates/roster/src/author.rs:119`. The admission of higher rank wins: `crates/roster/src/membership.rs:111`.
+**Cause.** `keep` and `readmit` sign a machine's whole profile again, and of two admissions the one of higher rank described the machine. Rank counts how many records its author had seen, and not which.
 
-**A fix to try.** Prefer an address that the other admission had not seen.
+**Fix.** An admission that repeats a profile which its author had seen undoes no change that it had not seen. That covers the site and the offered room too. It is a rule of reading the roster, so it also mends records that are signed already.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** Until a machine is upgraded, it may go by the other address.
+
+**Tests.** `latch4` in `testing/known/settled`, and `crates/roster/tests/roster/turnover.rs`, which tries both ranks, a move back, and every order of arrival. It failed before the change.

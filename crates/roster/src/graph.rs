@@ -70,8 +70,8 @@ pub(crate) struct Graph {
     pub restatements: Vec<Index>,
     /// Each record that makes an admin, with that admin, parents first.
     pub appointments: Vec<(Index, MachineId)>,
-    /// The heir in each archive's will. Of two wills, the first to arrive stands, so a key that leaks later changes nothing.
-    pub heirs: BTreeMap<MachineId, MachineId>,
+    /// For each archive, each heir that it has signed a will for, with the records that carry that will.
+    pub wills: BTreeMap<MachineId, BTreeMap<MachineId, Vec<Index>>>,
     /// Whether any record is of version 2.
     pub has_version_2: bool,
 }

@@ -7,7 +7,7 @@ use blindmesh_seal::MachineId;
 
 use crate::addresses::{Address, addresses};
 use crate::choices::{Choices, Question, choices};
-use crate::graph::Grant;
+use crate::graph::{Grant, Graph};
 use crate::names::Names;
 use crate::view::View;
 use crate::{MachineName, Member, Particulars, Profile, Role, Standing, Text};
@@ -108,7 +108,23 @@ fn prevailing(view: &View<'_>, grants: &[&Grant]) -> Option<Grant> {
         grants.iter().filter(says_more).max_by_key(|grant| graph.rank(grant.admission())).unwrap_or(chosen);
     // Later admissions as the same machine may have moved its address.
     let same = grants.iter().filter(|grant| graph.profile(grant).is_same_machine(graph.profile(chosen)));
-    same.max_by_key(|grant| graph.rank(grant.admission())).map(|grant| **grant)
+    latest_change(graph, same.map(|grant| **grant).collect())
+}
+
+/// The last of one machine's grants, in order of rank. But one that only says again what its author knew, as `keep` does,
+/// undoes no change that it had not seen.
+fn latest_change(graph: &Graph, mut grants: Vec<Grant>) -> Option<Grant> {
+    grants.sort_by_key(|grant| graph.rank(grant.admission()));
+    let mut change = *grants.first()?;
+    for grant in &grants {
+        let (profile, saw) =
+            (graph.profile(grant), |it: &Grant| graph.saw(grant.admission(), it.admission()));
+        let is_repeat = || graph.grants_to(profile.id).any(|it| saw(it) && graph.profile(it) == profile);
+        if profile != graph.profile(&change) && (saw(&change) || !is_repeat()) {
+            change = *grant;
+        }
+    }
+    grants.into_iter().rfind(|grant| graph.profile(grant) == graph.profile(&change))
 }
 
 fn describe(view: &View<'_>, machine: MachineId, choices: &Choices, by_site: &mut BySite) -> Option<Entry> {

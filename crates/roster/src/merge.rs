@@ -1,5 +1,7 @@
 //! Rule 7: taking records from peers and from disk, and choosing which to send.
 
+use std::collections::BTreeSet;
+
 use blindmesh_seal::{MachineId, MeshId, RecordId};
 use bytes::Bytes;
 
@@ -17,6 +19,17 @@ impl Roster {
     /// are taken, with their past. If that leaves none of the new ones, the error is
     /// [`Error::Unsponsored`]. Once the roster [is full](Self::is_full), the rest are passed over.
     pub fn merge(&mut self, records: &[Bytes], from_member: bool) -> Result<usize, Error> {
+        self.merge_awaiting(records, from_member, &BTreeSet::new())
+    }
+
+    /// The same, but the `awaited` records are taken from anybody, with their past. A machine that sends nothing until it
+    /// has a removal must never refuse that removal.
+    pub fn merge_awaiting(
+        &mut self,
+        records: &[Bytes],
+        from_member: bool,
+        awaited: &BTreeSet<RecordId>,
+    ) -> Result<usize, Error> {
         let mut unknown = Vec::new();
         for bytes in records {
             if !self.contains(&Record::id_of(self.mesh(), bytes)?) {
@@ -28,12 +41,12 @@ impl Roster {
             return Ok(0);
         }
         if !from_member {
-            self.check_sponsor(&unknown)?;
+            self.check_sponsor(&unknown, awaited)?;
         }
         let mut new: Vec<_> =
             unknown.iter().map(|bytes| Record::verify(self.mesh(), bytes)).collect::<Result<_, _>>()?;
         if !from_member {
-            new = sponsored(self.graph(), &self.with_what_fits(&new)?);
+            new = sponsored(self.graph(), &self.with_what_fits(&new)?, awaited);
         }
         let before = self.record_count();
         *self = Self::of(self.mesh(), self.with_what_fits(&new)?)?;
@@ -71,10 +84,11 @@ impl Roster {
     }
 
     /// Anyone can sign thousands of records, so a stranger's lot gets one signature checked before the rest.
-    fn check_sponsor(&self, records: &[&Bytes]) -> Result<(), Error> {
+    fn check_sponsor(&self, records: &[&Bytes], awaited: &BTreeSet<RecordId>) -> Result<(), Error> {
         for bytes in records.iter().rev() {
             let author = Record::claimed_author(bytes)?;
-            if self.is_admin(author) || author == self.recovery_id() {
+            let is_awaited = || Record::id_of(self.mesh(), bytes).is_ok_and(|id| awaited.contains(&id));
+            if self.is_admin(author) || author == self.recovery_id() || is_awaited() {
                 return Record::verify(self.mesh(), bytes).map(drop);
             }
         }
@@ -168,15 +182,15 @@ impl Roster {
     }
 }
 
-/// What `offered` has beyond `ours` that an admin or the recovery key signed or had seen. A record that is
-/// taken may admit the author of another, so this goes on until nothing changes.
-fn sponsored(ours: &Graph, offered: &Graph) -> Vec<Record> {
+/// What `offered` has beyond `ours` that an admin or the recovery key signed, or that is awaited, with its past. A record
+/// that is taken may admit the author of another, so this goes on until nothing changes.
+fn sponsored(ours: &Graph, offered: &Graph, awaited: &BTreeSet<RecordId>) -> Vec<Record> {
     let mut taken = ours.all.clone();
     loop {
         let view = View::new(offered, &taken);
-        let sponsored = offered
-            .records()
-            .filter(|&(index, record)| !taken.contains(index) && view.has_authority(record.author()));
+        let is_wanted = |it: &Record| view.has_authority(it.author()) || awaited.contains(&it.id());
+        let sponsored =
+            offered.records().filter(|&(index, record)| !taken.contains(index) && is_wanted(record));
         let more = offered.closure(sponsored.map(|(index, _)| index));
         if more.len() == 0 {
             return select(offered, |index| taken.contains(index) && !ours.all.contains(index));
@@ -206,8 +220,8 @@ fn add(mesh: MeshId, graph: &mut Graph, record: Record) -> Result<(), Error> {
     if graph.index(&record.id()).is_none() {
         let past = graph.closure_of(record.parents().iter())?;
         rights::check(mesh, graph, &record, &past)?;
-        if let Some(will) = record.will().filter(|it| graph.is_in_time(it) && it.is_signed(mesh)) {
-            graph.heirs.entry(will.archive).or_insert(will.heir);
+        if let Some(will) = record.will().filter(|it| it.is_signed(mesh)) {
+            graph.wills.entry(will.archive).or_default().entry(will.heir).or_default().push(graph.all.len());
         }
         graph.push(record, past);
     }

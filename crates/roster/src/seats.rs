@@ -1,9 +1,10 @@
 //! Seats: the archives that no stolen admin can have chosen, whatever it has signed.
 //!
 //! The archives of the first list have them, until a restatement gives them anew. A seat moves only by its holder's own [`Will`].
-//! An admin's record carries that, so that it reaches every card, but no admin can make one or void one.
+//! An admin's record carries that, so that it reaches every card, but no admin can make one. One can cost a
+//! seat, by a removal that had not seen the will, as it could by removing the heir.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::str::FromStr;
 
@@ -11,7 +12,7 @@ use blindmesh_seal::{Domain, MachineId, MeshId, Signature, Signer};
 use minicbor::{Decode, Encode};
 
 use crate::graph::Graph;
-use crate::past::Index;
+use crate::past::{Index, Past};
 use crate::record::{NOTHING, decode, encode};
 use crate::{Error, FirstList, Record, Roster, armor};
 
@@ -80,8 +81,25 @@ impl Seats {
 }
 
 impl Graph {
+    /// The heir in the will that every removal of an archive had seen, so that a key which leaks later changes nothing.
+    /// Of several such wills, one counts only if the others came after it.
+    fn heir_of(&self, archive: MachineId) -> Option<MachineId> {
+        let is_timely = |carriers: &[Index]| {
+            let (seen, carriers) =
+                (self.closure(carriers.iter().copied()), Past::from_iter(carriers.iter().copied()));
+            let closed = self.closure(self.restatements.iter().copied().filter(|&it| seen.contains(it)));
+            self.removals_of(archive).all(|it| closed.contains(it) || self.past(it).overlaps(&carriers))
+        };
+        let timely = Vec::from_iter(self.wills.get(&archive)?.iter().filter(|(_, it)| is_timely(it)));
+        let &(&heir, first) =
+            timely.iter().min_by_key(|(_, all)| all.iter().map(|&it| self.rank(it)).min())?;
+        let first = Past::from_iter(first.iter().copied());
+        let mut others = timely.iter().filter(|it| *it.0 != heir).flat_map(|it| it.1);
+        others.all(|&it| self.past(it).overlaps(&first)).then_some(heir)
+    }
+
     /// No will counts once its archive has been removed, since the key may have been stolen, or thrown away with its disk.
-    pub(crate) fn is_in_time(&self, will: &Will) -> bool {
+    fn is_in_time(&self, will: &Will) -> bool {
         self.removals_of(will.archive)
             .all(|removal| self.restatements.iter().any(|&it| self.saw(it, removal)))
     }
@@ -90,10 +108,10 @@ impl Graph {
 impl Roster {
     /// Signs a record that carries a will, unless the roster has it.
     pub fn record_will(&mut self, signer: &Signer, will: Will) -> Result<(), Error> {
-        match self.graph().heirs.get(&will.archive) {
+        match self.graph().heir_of(will.archive) {
             _ if !will.is_signed(self.mesh()) => Err(Error::BadWill),
-            Some(&heir) if heir == will.heir => Ok(()),
-            Some(&heir) => {
+            Some(heir) if heir == will.heir => Ok(()),
+            Some(heir) => {
                 Err(Error::HasHeir { archive: self.name_of(will.archive), heir: self.name_of(heir) })
             }
             None if !self.graph().is_in_time(&will) => Err(Error::LateWill(self.name_of(will.archive))),
@@ -104,12 +122,21 @@ impl Roster {
         }
     }
 
-    /// The seats, as this copy has learned of them.
+    /// The seats. They follow from the set of records alone.
     pub fn seats(&self) -> &Seats {
         self.state().seats.get_or_init(|| {
-            let (first_list, mut left) = self.first_holders().unwrap_or_default();
-            let by_seniority = self.graph().listeners().map(|it| it.id).filter(|id| left.remove(id));
-            let holders = Vec::from_iter(by_seniority.take(MOST_SEATS).map(|it| self.last_heir_of(it)));
+            let Some((source, first)) = self.first_holders() else { return Seats::default() };
+            let (graph, mut holders) = (self.graph(), Vec::from_iter(first));
+            // By seniority, which no record that is backdated afterwards can change.
+            holders.sort_by_cached_key(|&archive| {
+                let grants = graph.grants_to(archive).map(|grant| grant.record());
+                grants.filter(|&it| it == source || graph.saw(source, it)).map(|it| graph.rank(it)).min()
+            });
+            let heirs =
+                BTreeMap::from_iter(graph.wills.keys().filter_map(|&it| Some((it, graph.heir_of(it)?))));
+            let holders =
+                Vec::from_iter(holders.iter().take(MOST_SEATS).map(|&it| Self::last_heir_of(&heirs, it)));
+            let first_list = graph.restatements.is_empty().then_some(source);
             let count = holders.len();
             if count < FEWEST_SEATS {
                 return Seats::default();
@@ -129,20 +156,21 @@ impl Roster {
             .filter(|it| it.first_list.is_none_or(|list| list <= admission) && it.are_most(|_| true))
     }
 
-    fn first_holders(&self) -> Option<(Option<Index>, BTreeSet<MachineId>)> {
-        if let Some(&restatement) = self.graph().restatements.last() {
+    /// The record that gave the seats, and the archives among which it gave them.
+    fn first_holders(&self) -> Option<(Index, BTreeSet<MachineId>)> {
+        if let Some(&restatement) = self.graph().restatements.iter().max_by_key(|&&it| self.graph().rank(it))
+        {
             // An archive of the first release hangs up on an inquiry, before it has told its version.
             self.graph().record(restatement).is_wary().then_some(())?;
-            return Some((None, self.archives_restated_in(&self.edition(self.heads())?)));
+            return Some((restatement, self.archives_restated_in(&self.edition(self.heads())?)));
         }
         let FirstList::Signed(heads) = self.first_list() else { return None };
         let record = self.graph().index(&heads.iter().next()?)?;
-        Some((Some(record), self.archives_in(&self.edition(&heads)?)))
+        Some((record, self.archives_in(&self.edition(&heads)?)))
     }
 
     /// Wills may go in a ring.
-    fn last_heir_of(&self, archive: MachineId) -> MachineId {
-        let heirs = &self.graph().heirs;
+    fn last_heir_of(heirs: &BTreeMap<MachineId, MachineId>, archive: MachineId) -> MachineId {
         let line = std::iter::successors(Some(archive), |it| heirs.get(it).copied());
         line.take(heirs.len() + 1).last().unwrap_or(archive)
     }

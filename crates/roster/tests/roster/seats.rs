@@ -52,7 +52,9 @@ fn a_key_that_leaks_after_its_will_or_its_removal_moves_no_seat() {
     assert!(matches!(willed.clone().record_will(&signer("b"), late.clone()), Err(Error::HasHeir { .. })));
     assert!(matches!(removed.clone().record_will(&signer("b"), late.clone()), Err(Error::LateWill(_))));
     let backdated = forces(&mesh_of_six(), late);
-    assert_holders(&willed.and(&backdated), 6, "new south east");
+    assert_holders(&willed.removes("a", "north").and(&backdated), 6, "new south east");
+    // Until the removal nothing tells the two wills apart, so the seat stays where it was.
+    assert_holders(&willed.and(&backdated), 6, "north south east");
     assert_holders(&removed.and(&backdated), 6, "south east");
 }
 

@@ -4,7 +4,8 @@
 //! But the signature alone shows that an admin has removed somebody. So an archive sends such records first, and the
 //! gateway publishes nothing until it has them in its roster, or a restatement has left their authors out.
 //!
-//! It makes no difference that an author has been removed: the thief may have signed that.
+//! It makes no difference that an author has been removed: the thief may have signed that. So a record that is awaited is
+//! taken even if neither its author nor its bearer is a member. Nothing else would end the wait.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -63,6 +64,11 @@ impl AwaitedRemovals {
 
     pub fn is_empty(&self) -> bool {
         self.by_author.is_empty() && self.lines.is_empty()
+    }
+
+    pub fn ids(&self) -> BTreeSet<RecordId> {
+        let in_lines = self.lines.all.iter().filter_map(|line| Some(line.first()?.0));
+        self.by_author.values().flatten().copied().chain(in_lines).collect()
     }
 
     pub fn on_removal(&mut self, cx: &mut Cx, bytes: &[u8], appointments: &[Bytes]) -> Handled {

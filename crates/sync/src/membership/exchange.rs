@@ -11,7 +11,7 @@ use blindmesh_roster::{Record, Role, Roster, Standing};
 use blindmesh_seal::{Heads, MachineId, RecordId};
 use bytes::Bytes;
 
-use super::awaited::ahead_of;
+use super::awaited::{AwaitedRemovals, ahead_of};
 use super::outgoing::{Outgoing, bytes_of};
 use crate::cx::Cx;
 use crate::limits::{ALL_PENDING_RECORD_BYTES, FRAME_BYTES, PENDING_RECORD_BYTES};
@@ -90,6 +90,7 @@ impl Exchanges {
         conn: ConnId,
         records: Vec<Bytes>,
         heads: Option<&Heads>,
+        awaited: &AwaitedRemovals,
     ) -> Result<Option<Roster>, Refusal> {
         let Some((open, exchange)) = cx.conns.get(conn).zip(self.0.get_mut(&conn)) else { return Ok(None) };
         exchange.pending_bytes +=
@@ -103,7 +104,7 @@ impl Exchanges {
         // An outsider's records are judged together, by the author of the last.
         let is_judged = from_member || heads.is_some();
         if is_judged {
-            match roster.merge(&exchange.pending, from_member) {
+            match roster.merge_awaiting(&exchange.pending, from_member, &awaited.ids()) {
                 Ok(_) => {}
                 Err(_) if from_member => return Err(Refusal::BadRecord),
                 // It stays connected, to hear why it is out.

@@ -157,7 +157,7 @@ impl Membership {
         records: Vec<Bytes>,
         heads: Option<Heads>,
     ) -> Handled {
-        let grown = self.exchanges.on_records(cx, conn, records, heads.as_ref())?;
+        let grown = self.exchanges.on_records(cx, conn, records, heads.as_ref(), &self.awaited)?;
         if let Some(heads) = &heads {
             self.on_declared(cx, conn, heads);
         }

@@ -310,3 +310,31 @@ fn a_note_of_a_removal_that_was_out_of_reach_for_a_while_counts_again() {
     kit.disk.rename("files/awaited-removals", "files/awaited-removals.earlier").unwrap();
     assert_eq!(started(&mut kit).embargo(), Some(Embargo::Awaited));
 }
+
+#[test]
+fn a_removal_that_is_awaited_is_taken_though_its_author_and_its_bearer_are_out_and_no_other_record_is() {
+    let mut kit = Kit::new(GATEWAYS[0]);
+    appoint(&mut kit.roster, ADMIN, "ben");
+    let mut late = kit.roster.clone();
+    let removal =
+        late.remove(&signer("ben"), vec![Trust { machine: id(GATEWAYS[1]), tips: [].into() }]).unwrap();
+    let records = vec![removal.bytes().clone(), appoint(&mut late, "ben", "crony")];
+    kit.roster = without(&without(&kit.roster, ARCHIVES[0]), "ben");
+    let mut membership = started(&mut kit);
+    let conn = greet(&mut kit, &mut membership, ARCHIVES[0], late.heads().clone());
+    let offer = |kit: &mut Kit, membership: &mut Membership| {
+        membership.on_records(&mut kit.cx(), conn, records.clone(), Some(late.heads().clone())).unwrap();
+        kit.news()
+            .into_iter()
+            .find_map(|it| if let News::RosterGrew(roster) = it { Some(roster) } else { None })
+    };
+    assert!(offer(&mut kit, &mut membership).is_none());
+
+    membership.on_removal(&mut kit.cx(), removal.bytes(), &[]).unwrap();
+    assert_eq!(membership.embargo(), Some(Embargo::Awaited));
+    let grown = offer(&mut kit, &mut membership).unwrap();
+    assert!(grown.member(id(GATEWAYS[1])).is_none() && grown.machine(id("crony")).is_none());
+    grow(&mut kit, &mut membership, grown);
+    finish_saves(&mut kit, &mut membership);
+    assert_eq!(membership.embargo(), None);
+}
