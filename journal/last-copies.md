@@ -33,4 +33,4 @@ That was a wrong guess, since [a card that is put back](bugs/tide7-old-card-ends
 Only a capsule that is sealed straight to the analysts, or to a generation that nobody else was granted, can be stranded. If an analyst who stays was admitted before every removal, it is named in every direct seal, and the roster alone is the proof.
 Otherwise all but two archives must show their lists of what is due for a rewrap. To ask for "0 to rewrap" was simpler, and would have refused the second of two retirements in a row.
 
-A stolen laptop must go at once, so only `--not-stolen` waits for that proof. A gateway's unsent backlog is beyond it, and takes `recover keys` if all its readers have gone by the time it arrives.
+A stolen laptop must go at once, so only `--not-stolen` waits for that proof. It first left out blanks and gateways' unsent backlogs, and [now counts both](every-write-opens.md#whether-a-laptop-may-be-retired).

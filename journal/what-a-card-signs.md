@@ -47,8 +47,8 @@ alert too, because a gateway that is closed and forgotten saves nothing.
 An empty outbox was not enough. The archives may have lost a write, a delta may be an orphan, and the logger may have rows that no look has seen, so `close` refuses for all that `sync` does, with `--offline` too.
 A later loss takes the word back. `--undo` first takes it back with a sync, and only then lets the card save.
 
-`remove --not-stolen` of any other gateway signs a note of it, as a forced removal does of archives, and reads warn until `write-off`. It is a warning and no refusal,
-as for any backlog that no archive ever signed for. So a script that retires a gateway still runs, and S3 still serves. We weighed a farewell that a gateway
+`remove --not-stolen` of any other gateway signs a note of it, as a forced removal does of archives, and reads warn until `write-off`. It was at first a warning and no refusal,
+so that a script which retires a gateway would still run. That stranded files, so it [now takes `--unclosed`](bugs/left14-retiring-an-unclosed-gateway-strands-its-files.md). We weighed a farewell that a gateway
 signs on hearing of its removal. But a retired gateway is mostly switched off, and archives would have had to take batches from machines that are out.
 
 The refusal beside a *reported* backlog stays, since it keeps a file from being stranded. It still subtracts, but no answer rests on it. The archive that is visited marks

@@ -8,8 +8,12 @@
 
 **What it breaks.** P92, P94, Q80.
 
-**Cause, from reading that commit.** The proof looks only at capsules that the archives have: `crates/reader/src/keys/last.rs:39`.
+**Cause.** The proof that a laptop can be spared looked only at capsules that the archives have. A gateway that knows of a removal, and of no generation since, seals straight to the analysts that it knows, and may keep that data for months.
 
-**A fix to try.** Refuse, or say `last_to_open`, while a gateway has not been heard since a time when only the leaving laptops were named.
+**Fix.** The roster says whether any producer can have made a seal that names nobody who stays (`Roster::stranded_seals`). If so, each gateway must be closed, or have been admitted too late for that, or have shown heads that end it and have nothing waiting. Otherwise `--not-stolen` is refused, and names the gateways. See [the design page](../every-write-opens.md).
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** After a removal, the last of the laptops that it knew cannot be retired until every older gateway has been heard from since. `--force` still goes ahead.
+
+**What is left.** A gateway's heads and its backlog are separate reports. A visit that is cut between them, or a courier's partial file that another laptop imported, can show the first without the second.
+
+**Tests.** `latch2` in `testing/known/settled`, which now follows the refusal's advice and reads the backlog. `nor_while_a_gateway_may_have_a_backlog_that_only_it_opens`. `crates/roster/tests/roster/direct_seals.rs` holds the rule against what each view of a random history would seal to.

@@ -8,8 +8,12 @@
 
 **What it breaks.** B16, P82.
 
-**Cause, from reading that commit.** The roster is refused, as Q224 intends: `crates/sync/src/courier/letter.rs:174`. The capsule's heads name that record, so the objects are refused too: `crates/sync/src/courier/parcel.rs:85`.
+**Cause.** A capsule was stored and opened only where its heads were known. The heads of this one name a record that no member will ever take.
 
-**A fix to try.** Let an admin sponsor such records at `import`, after seeing them. At least name `recover restate --keep` in the message.
+**Fix.** That rule keeps an archive from hiding a removal that a producer had seen. It is now in one place, `Roster::can_judge`, and does not apply to a producer that is out. The file's records are still refused, so `import` exits with 3 and `no_roster`, but says that the data is taken. See [the design page](../every-write-opens.md).
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** Archives and laptops of `2e17df333` still refuse such a capsule.
+
+**What is left.** A removed admin's own files are sealed to its own generation, if it made one that no member saw. They arrive, and then take `recover keys`. That case was reasoned, and not played.
+
+**Tests.** `latch3` in `testing/known/settled`, and `a_removed_gateways_data_is_rescued_without_the_records_that_no_member_would_take`.

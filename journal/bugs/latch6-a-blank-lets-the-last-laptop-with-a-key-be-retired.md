@@ -8,8 +8,10 @@
 
 **What it breaks.** Q80, P94.
 
-**Cause, from reading that commit.** The new laptop takes the generation for lost, since its envelopes are signed by a removed admin, though one is addressed to a member. It posts blanks: `crates/reader/src/keys/rewrap.rs:299`. Those empty the lists on which the proof rests: `crates/reader/src/keys/last.rs:68`.
+**Cause.** If only the leaving laptops had a generation, the proof asked the archives whether anything under it was still due for a rewrap. A blank takes a capsule off that list without giving anybody its seed. The proof also took a laptop to have each generation that was minted for it, with no envelope to show.
 
-**A fix to try.** The proof must count capsules that have only a blank. Or refuse whenever only the leaving laptops have a generation.
+**Fix.** We deleted both guesses. A laptop is retired only if one that stays has an envelope of every generation that the leaving one may have, and the laptop that asks counts itself only for keys that it has opened. One `sync` on the old laptop grants them. See [the design page](../every-write-opens.md).
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** That `sync` is now needed even if nothing was ever sealed to the generation.
+
+**Tests.** `latch6` in `testing/known/settled`, and `nor_while_only_it_has_a_generation_though_nothing_is_left_to_rewrap`.

@@ -8,8 +8,11 @@
 
 **What it breaks.** P92.
 
-**Cause, from reading that commit.** Only an admin mints, and nothing is rewrapped without a usable generation: `crates/reader/src/keys/grant.rs:49`, `crates/reader/src/keys/rewrap.rs:256`.
+**Cause.** Only an admin mints, and nothing is rewrapped without a usable generation. Nothing told of that state, and `status` advised any laptop.
 
-**A fix to try.** Raise an alert while no generation is usable, and say that it takes an admin's laptop.
+**Fix.** Archives and laptops raise `no_key` after ten seconds without a current generation that a laptop has. Its cure, and the line on the rewrap in `status`, name an admin's laptop, whose `sync` mints.
+We did not let plain analysts mint. That would change who may sign a record, which earlier releases would refuse, and would let any stolen laptop make a generation for nobody.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** One more alert. The rewrap still waits for an admin's laptop, so P92's "any laptop" holds only once a generation exists.
+
+**Tests.** `latch7` in `testing/known/settled`, and `it_is_an_alert_while_no_laptop_has_a_current_key`.

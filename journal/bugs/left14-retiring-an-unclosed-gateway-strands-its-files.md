@@ -6,6 +6,10 @@
 
 **What it breaks.** B16.
 
-**A fix to try.** Refuse without `close` or `--force`. Take a retired gateway's backlog.
+**Cause.** No report can prove that a gateway has nothing left, since it may save a moment later. Only `close` does. We had made its absence a warning, so that scripts which retire a gateway would still run ([a card signs what it has not sent](../what-a-card-signs.md)).
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Fix.** `remove --not-stolen` refuses a gateway that is not closed. `--unclosed` lifts that one check, for a gateway that is dead, and reads then warn as before. We did not leave that to `--force` alone, which also gives up the checks on copies, keys and reported backlogs. A dry run still shows the plan.
+
+**Cost.** A script that retires a gateway must run `close` first, or add `--unclosed`. About fifty of our own tests had to.
+
+**Tests.** `left14_gateway_is_retired_beside_a_file_saved_since_its_last_visit` in `testing/known/settled` no longer accepts a warning, and fails on `2e17df333`. `a_gateway_is_retired_only_once_it_is_closed`.

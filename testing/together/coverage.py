@@ -67,6 +67,7 @@ NOT_DRAWN = {
     "allow --sync-timeout": "It only bounds a wait.",
     "vouch --sync-timeout": "It only bounds a wait.",
     "close --undo --offline --timeout": "A closed gateway saves nothing to ask about. See left14 in testing/known/settled.",
+    "remove --unclosed": "It only lifts one refusal. See left14 in testing/known/settled.",
     "init --out": "Histories begin on the first release too, which lacks it. See K71 and left25 in testing/known/settled.",
     "put --new-versions": "It only turns two checks off. See crates/cli/tests/deltas/unchanged.rs.",
     "retract --with-later": "It only names more ids. See crates/cli/tests/deltas.",

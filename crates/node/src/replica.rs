@@ -270,6 +270,14 @@ impl KeyStore for ReaderHost {
         Box::pin(Authority::new(self.driver.clone()).mint())
     }
 
+    fn supersede(&self) -> BoxFuture<'_, ()> {
+        Box::pin(Authority::new(self.driver.clone()).supersede())
+    }
+
+    fn is_in_step(&self) -> bool {
+        self.driver.with_engine(|engine, _| engine.archives_with_our_keys()) > 0
+    }
+
     fn send_rewraps(&self, archive: MachineId, rewraps: &[Note]) {
         self.driver.with_engine(|engine, _| engine.send_rewraps(archive, rewraps));
     }

@@ -97,6 +97,9 @@ impl RosterCopy {
             None => (folder.stored_roster(mesh), false),
         };
         let mut roster = roster.ok_or_else(|| folder.damaged(IdentityFile::Roster))?;
+        if cx.role == Role::Archive {
+            roster = without_unstored_generations(&roster, folder);
+        }
         let saved = Mutex::new(if is_whole { roster.record_count() } else { 0 });
         // Only a standby may have heard of the admin or the release key that asks for this trial.
         if Launch::is_trial() {
@@ -172,6 +175,16 @@ impl RosterCopy {
             self.save_failed.notify_one();
         }
     }
+}
+
+/// A generation's envelopes go with the store. An archive that has lost them must not spread the record, so it learns of
+/// both again from its peers.
+fn without_unstored_generations(roster: &Roster, folder: &Folder) -> Roster {
+    let file = folder.stored_roster_file().unwrap_or_default();
+    let stored = BTreeSet::from_iter(Roster::split_bytes(&file));
+    let is_stored = |id: &_| roster.record(id).is_some_and(|record| stored.contains(&record.bytes()[..]));
+    roster
+        .without_latest_generations(&Vec::from_iter(roster.generations().map(|(id, _)| id).filter(is_stored)))
 }
 
 /// The records of a roster's file, as far as it can be read.

@@ -150,6 +150,10 @@ pub trait KeyStore: Member {
     /// Adds a generation, and grants it to every analyst. The host reports a failure as `keys_stuck`
     /// about "minting", which the reader ends if another admin mints.
     fn mint(&self) -> BoxFuture<'_, ()>;
+    /// The same, but the new generation takes the place of a current one that stays usable.
+    fn supersede(&self) -> BoxFuture<'_, ()>;
+    /// Whether an archive has the same records and envelopes as this machine.
+    fn is_in_step(&self) -> bool;
     /// Sends rewraps to one archive, which passes them on.
     fn send_rewraps(&self, archive: MachineId, rewraps: &[Note]);
     /// The same for what is sealed to guests.

@@ -38,9 +38,7 @@ impl Generations {
             aware.map(|(_, record)| record.id()).collect()
         };
         let barriers = barriers_for(&|_, _| true);
-        // A retirement ends no generation, unless its target has ever been admitted as a laptop, even in vain.
-        let was_laptop = |target| graph.grants_to(target).any(|grant| graph.profile(grant).role.reads());
-        let usable = minted_after(&barriers_for(&|it, target| !it.is_retirement() || was_laptop(target)));
+        let usable = minted_after(&barriers_for(&|it, target| graph.ends_generations(it, target)));
         // An analyst loses its place only by its own removal, an admin's or a restatement, and every admin is an analyst.
         let closed = minted_after(&barriers_for(&|_, target| graph.could_read(target)));
         let deepest = all().max_by_key(|&(index, _)| graph.rank(index)).map(|(_, record)| record.id());
@@ -52,6 +50,11 @@ impl Generations {
 }
 
 impl Graph {
+    /// A retirement ends no generation, unless its target has ever been admitted as a laptop, even in vain.
+    pub(crate) fn ends_generations(&self, removal: &Record, target: MachineId) -> bool {
+        !removal.is_retirement() || self.grants_to(target).any(|grant| self.profile(grant).role.reads())
+    }
+
     /// Whether a machine was ever admitted as an analyst, even in vain. No other is granted a generation.
     fn could_read(&self, machine: MachineId) -> bool {
         self.grants_to(machine).any(|grant| self.profile(grant).role == Role::Analyst)
@@ -82,6 +85,13 @@ impl Roster {
         seen.is_ok_and(|seen| barriers.iter().all(|&barrier| seen.contains(barrier)))
     }
 
+    /// Whether `heads` are known, and have seen a usable generation.
+    pub fn leads_to_a_usable_generation(&self, heads: &Heads) -> bool {
+        let (graph, usable) = (self.graph(), &self.state().generations.usable);
+        let seen = graph.closure_of(heads.iter());
+        seen.is_ok_and(|seen| usable.iter().filter_map(|it| graph.index(it)).any(|it| seen.contains(it)))
+    }
+
     /// Whether a machine's own records show that it has seen every standing removal and every restatement.
     pub fn has_signed_after_removals(&self, machine: MachineId) -> bool {
         self.state().generations.aware_authors.contains(&machine)
@@ -106,6 +116,13 @@ impl Roster {
             Some(generation) => self.is_usable_generation(generation) && self.knows(capsule.heads()),
             None => self.is_up_to_date(capsule.heads()),
         }
+    }
+
+    /// Whether a capsule may be stored and opened. Its heads must be known, or an archive could be hiding a removal that its
+    /// producer had seen. But a producer that is out may have records which no member will ever take.
+    pub fn can_judge(&self, capsule: &Capsule) -> bool {
+        matches!(self.standing(capsule.producer()), Standing::Removed | Standing::Void)
+            || self.knows(capsule.heads())
     }
 
     /// Whether a laptop that is out, or is `leaving`, may have had a capsule's seed.
@@ -245,14 +262,5 @@ impl Roster {
     pub fn was_minted_for(&self, generation: GenerationId, analyst: MachineId) -> bool {
         let graph = self.graph();
         graph.index(&generation).is_some_and(|it| View::new(graph, graph.past(it)).is_member(analyst))
-    }
-
-    /// Whether every removal and restatement had seen this analyst admitted. A capsule is sealed straight to the analysts
-    /// only after one of those, so this one is among the readers of each.
-    pub fn is_named_by_every_direct_seal(&self, analyst: MachineId) -> bool {
-        let graph = self.graph();
-        let mut barriers = graph.removals().chain(graph.restatements.iter().copied());
-        graph.removals_of(analyst).next().is_none()
-            && barriers.all(|it| graph.grants_to(analyst).any(|grant| graph.saw(it, grant.record())))
     }
 }

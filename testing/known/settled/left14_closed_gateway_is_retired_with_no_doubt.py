@@ -18,7 +18,7 @@ late = gauge.start().may("put", "--name", "late.txt", "-", data=b"1.57")
 IS_REOPENED = "--reopened" in sys.argv
 IS_REOPENED and gauge("close", "--undo") and gauge.put("late.txt", b"1.57", "--wait")
 gauge.stop()
-ada("remove", "gauge", "--not-stolen", "--yes")
+ada("remove", "gauge", "--not-stolen", "--yes", *["--unclosed"] * IS_REOPENED)
 files, read = mesh.files()
 ada("write-off", "gauge", "--yes")
 after = ada.may("get", "gauge/level.txt")

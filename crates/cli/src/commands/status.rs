@@ -230,7 +230,9 @@ fn print_roster(status: &Status) -> io::Result<()> {
         row("librarian", status.librarians.join(", "))?;
     }
     if access.to_rewrap + access.to_erase > 0 {
-        let hint = if access.to_rewrap > 0 {
+        let hint = if access.to_rewrap > 0 && status.roster.generation.is_none() {
+            " (run `blindmesh sync` on an admin's laptop, to make a new key and lock old data with it)"
+        } else if access.to_rewrap > 0 {
             " (leave `blindmesh run` going on a laptop, to lock old data with the new key)"
         } else {
             ""

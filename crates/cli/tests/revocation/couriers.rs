@@ -62,6 +62,24 @@ fn a_removed_admin_cannot_bring_its_records_in_by_a_file() -> Result<()> {
 }
 
 #[test]
+fn a_removed_gateways_data_is_rescued_without_the_records_that_no_member_would_take() -> Result<()> {
+    let mut mesh = Mesh::enrolled(1, 3, 2)?;
+    let unheard_of = mesh.add(blindmesh_lab::harness::Role::Gateway);
+    let (admin, gateway) = (&mesh["analyst-0"], &mesh["gateway-0"]);
+    mesh.admit_with(&mesh["analyst-1"], std::slice::from_ref(&unheard_of), &[OFFLINE])?;
+    import(gateway, &export(&mesh, "analyst-1")?)?;
+    let saved = write(gateway, "field", 100)?;
+    ["archive-0", "archive-1", "archive-2"].iter().try_for_each(|name| mesh[name].start())?;
+    admin.remove("analyst-1", &["gateway-0", "--trust-nothing"])?;
+
+    let rescue = admin.command(["import", export(&mesh, "gateway-0")?.to_str().unwrap()]).output()?;
+    assert_eq!(serde_json::from_slice::<Value>(&rescue.stdout)?["delivered"], 1, "{rescue:?}");
+    assert!(admin.members()?.iter().all(|it| it.name != unheard_of.name()));
+    admin.output(admin.command(["vouch", "gateway-0"]))?;
+    await_reads(admin, [&saved])
+}
+
+#[test]
 fn each_of_two_files_in_one_stream_is_taken_and_checked() -> Result<()> {
     let mesh = Mesh::enrolled(1, 3, 2)?;
     let (gateway, stream) = (&mesh["gateway-0"], mesh["gateway-0"].dir().with_file_name("stream"));

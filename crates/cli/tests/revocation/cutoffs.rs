@@ -465,12 +465,14 @@ fn nor_does_one_for_a_generation_that_a_thief_granted_to_nobody() -> Result<()> 
     let past = thief.sign(&past, Deed::Admit { admin: false, machines: vec![puppet] });
     let past = thief.sign(&past, Deed::Remove { targets: vec![trust] });
     thief.sign(&past, Deed::Generation { key: blindmesh_seal::SealingKey::from_seed(&[1; 32]) });
+    // Any admin's laptop that ran would supersede it, even the thief's. So a gateway brings it.
+    [admin, &mesh["analyst-1"], gateway].iter().for_each(|it| _ = it.stop());
     thief.plant();
-    mesh["analyst-1"].sync()?;
-    gateway.stop();
+    std::fs::copy(mesh["analyst-1"].dir().join("identity/roster"), gateway.dir().join("identity/roster"))?;
     gateway.sync()?;
     let object = write(gateway, "level", 100)?;
     gateway.sync()?;
+    admin.start()?;
 
     admin.remove("analyst-1", &[])?;
     for archive in mesh.of(Role::Archive) {

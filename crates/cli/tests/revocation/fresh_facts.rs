@@ -78,13 +78,13 @@ fn a_removal_that_says_nothing_of_a_theft_is_an_alert_until_any_admin_answers() 
     // The last has written nothing, so there is nothing to ask.
     let removed = remove("gateway-0 gateway-1 gateway-3")?;
     assert_eq!(removed["theft_unanswered"], json!(["gateway-0", "gateway-1"]));
-    assert_eq!(remove("gateway-2 --not-stolen")?["theft_unanswered"], json!([]));
+    assert_eq!(remove("gateway-2 --not-stolen --unclosed")?["theft_unanswered"], json!([]));
     let generation = ben
         .wait_for("the alert", |it| it.roster.removed == 4 && it.has_alert("theft_unanswered"))?
         .roster
         .generation;
 
-    ben.remove("gateway-0", &["--not-stolen"])?;
+    ben.remove("gateway-0", &["--not-stolen", "--unclosed"])?;
     let status = ben.sync()?;
     assert!(status.has_alert("theft_unanswered") && status.roster.generation == generation, "{status:?}");
     ben.remove("gateway-1", &["--trust-nothing"])?;

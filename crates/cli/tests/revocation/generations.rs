@@ -134,7 +134,7 @@ fn a_retired_gateway_ends_no_generation_until_it_is_removed_again_as_one_that_ma
     let generation = || Ok::<_, blindmesh_lab::harness::Error>(admin.status()?.roster.generation);
     let first = generation()?;
     mesh["gateway-1"].stop();
-    admin.remove("gateway-1", &["--not-stolen"])?;
+    admin.remove("gateway-1", &["--not-stolen", "--unclosed"])?;
     wait_until("the retirement", || Ok(out(gateway)? == names("gateway-1")))?;
     assert_eq!((generation()?, gateway.status()?.roster.generation), (first.clone(), first.clone()));
     await_reads(admin, [&publish(gateway, "after the retirement")?])?;

@@ -177,7 +177,7 @@ fn a_guest_reads_deltas_each_prioritys_log_and_a_replacement_after_the_old_seals
     gateway.json::<serde_json::Value>(&["close"])?;
     gateway.stop();
 
-    mesh["analyst-0"].remove("gateway-0", &["--not-stolen"])?;
+    mesh["analyst-0"].remove("gateway-0", &["--not-stolen", "--unclosed"])?;
     let spare = mesh.add(Role::Gateway);
     mesh.admit_with(&mesh["analyst-0"], std::slice::from_ref(&spare), &["--replaces", "gateway-0"])?;
     spare.put_replicated("level", b"1.42")?;

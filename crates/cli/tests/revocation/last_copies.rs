@@ -98,6 +98,66 @@ fn the_last_laptop_that_opens_some_data_is_not_retired_until_its_sync_has_rewrap
 }
 
 #[test]
+fn nor_while_a_gateway_may_have_a_backlog_that_only_it_opens() -> Result<()> {
+    let mut mesh = Mesh::enrolled(2, 3, 1)?;
+    let new = mesh.add(Role::Analyst);
+    let (old, gateway) = (&mesh["analyst-0"], &mesh["gateway-0"]);
+    // The file leaves the new generation out, so the gateway seals straight to the only laptop.
+    old.remove("gateway-1", &["--trust-nothing", OFFLINE])?;
+    import(gateway, &export(&mesh, "analyst-0")?)?;
+    let backlog = write(gateway, "level", 100)?;
+    mesh.of(Role::Archive).try_for_each(|it| it.start())?;
+    old.sync()?;
+    mesh.admit_with(old, std::slice::from_ref(&new), &["--admin"])?;
+
+    let retire = || new.command(["remove", "analyst-0", "--not-stolen", "--yes", "--sync-timeout=5s"]);
+    wait_until("that refusal", || Ok(refusal(retire()).contains("unsent data of gateway-0")))?;
+    gateway.sync()?;
+    assert!(refusal(retire()).contains("sealed only to analyst-0"));
+    old.sync()?;
+    wait_until("the retirement", || Ok(new.output(retire()).is_ok()))?;
+    await_reads(&new, [&backlog])
+}
+
+#[test]
+fn nor_while_only_it_has_a_generation_though_nothing_is_left_to_rewrap() -> Result<()> {
+    let mut mesh = Mesh::enrolled(2, 3, 2)?;
+    let new = mesh.add(Role::Analyst);
+    let (old, minter) = (&mesh["analyst-0"], &mesh["analyst-1"]);
+    mesh.admit_with(old, std::slice::from_ref(&new), &["--admin", OFFLINE])?;
+    mesh.of(Role::Archive).try_for_each(|it| it.start())?;
+    minter.sync()?;
+    minter.remove("gateway-1", &["--trust-nothing"])?;
+    mesh.await_roster_of("analyst-1", "archive-0 archive-1 archive-2")?;
+    mesh["gateway-0"].sync()?;
+    let written = publish(&mesh["gateway-0"], "level")?;
+    new.remove("analyst-1", &["--not-stolen"])?;
+    wait_until("its blanks", || {
+        new.sync()?;
+        Ok(mesh.of(Role::Archive).all(|it| it.status().is_ok_and(|it| it.access.to_rewrap == 0)))
+    })?;
+
+    let retire = || new.command(["remove", "analyst-0", "--not-stolen", "--yes"]);
+    assert!(refusal(retire()).contains("sealed only to analyst-0"));
+    old.sync()?;
+    wait_until("the retirement", || Ok(new.output(retire()).is_ok()))?;
+    await_reads(&new, [&written])
+}
+
+#[test]
+fn a_gateway_is_retired_only_once_it_is_closed() -> Result<()> {
+    let mesh = Mesh::running(1, 3, 1)?;
+    let (admin, gateway) = (&mesh["analyst-0"], &mesh["gateway-0"]);
+    publish(gateway, "level")?;
+    let retire = || admin.command(["remove", "gateway-0", "--not-stolen", "--yes"]);
+    wait_until("that refusal", || Ok(refusal(retire()).contains("not closed")))?;
+    let plan: serde_json::Value = admin.json(&["remove", "gateway-0", "--not-stolen", "--dry-run"])?;
+    assert_eq!(plan["unclosed"][0], "gateway-0");
+    gateway.output(gateway.command(["close"]))?;
+    wait_until("the retirement", || Ok(admin.output(retire()).is_ok()))
+}
+
+#[test]
 fn the_last_archive_with_an_address_takes_force() -> Result<()> {
     let mut mesh = Mesh::enrolled(0, 1, 1)?;
     let homes = Vec::from_iter((0..3).map(|_| mesh.fleet.add_at(Role::Archive, None)));
@@ -116,7 +176,7 @@ fn a_gateway_is_not_retired_until_its_unsent_files_have_arrived() -> Result<()> 
     mesh.of(Role::Archive).try_for_each(|it| it.start())?;
     gateway.start()?;
     gateway.put("flood.mp4", b"a video")?;
-    let retire = |flag| admin.command(["remove", "gateway-0", "--not-stolen", flag]);
+    let retire = |flag| admin.command(["remove", "gateway-0", "--not-stolen", "--unclosed", flag]);
     wait_until("its report to stop that", || {
         assert_eq!(gateway.command(["sync"]).output()?.status.code(), Some(3));
         Ok(admin.output(retire("--dry-run")).is_err_and(|it| it.to_string().contains("1 unsent")))

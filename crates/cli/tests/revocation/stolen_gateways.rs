@@ -81,6 +81,6 @@ fn an_archive_that_watches_over_the_mesh_shows_an_unanswered_theft() -> Result<(
     mesh["gateway-0"].put_replicated("level", b"1.42")?;
     admin.output(admin.command(["remove", "gateway-0", "--yes", "--sync-timeout=60s"]))?;
     archive.wait_for("the alert", |status| status.has_alert("theft_unanswered"))?;
-    admin.remove("gateway-0", &["--not-stolen"])?;
+    admin.remove("gateway-0", &["--not-stolen", "--unclosed"])?;
     archive.wait_for("its end", |status| !status.has_alert("theft_unanswered")).map(drop)
 }

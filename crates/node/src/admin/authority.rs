@@ -72,6 +72,15 @@ impl Authority {
         }
     }
 
+    /// The same, in place of a current generation that no laptop has.
+    pub async fn supersede(self) {
+        let cx = self.cx.clone();
+        let minted = blocking(move || self.supersede_current(&self.cx.signer)).await;
+        if let Some(Some(generation)) = cx.alerts.track_about(Fault::KeysStuck, "minting", minted) {
+            tracing::info!(%generation, "minted a generation, since no laptop had the current one");
+        }
+    }
+
     /// Enacts what was signed on `roster`, together with a new generation.
     pub(super) fn mint_on(&self, signed: &Roster, signer: &Signer) -> Result<GenerationId> {
         // A plan's roster may be hours old, and the generation must be closed to whoever has been removed since.

@@ -102,6 +102,14 @@ pub enum AdminError {
     )]
     LastToOpen(String),
     #[error(
+        "unsent data of {gateways} may be sealed only to {laptops}, and would then take the recovery phrase to read. Let each gateway sync, or carry a courier's file there and back. Then run `blindmesh sync` on {laptops}, until `status` shows 0 to rewrap, and try again with a link. Or add --force, and run `blindmesh recover keys` once that data has arrived"
+    )]
+    LastToOpenBacklog { laptops: String, gateways: String },
+    #[error(
+        "these gateways are not closed, so each may have the only copies of files that it saved since it was last heard: {0}. Run `blindmesh close` on each, and try again. If one is dead or out of reach, add --unclosed, and keep its card"
+    )]
+    Unclosed(String),
+    #[error(
         "that would leave no live archive with an address, so that no machine could reach any other: admit and start one first, or add --force"
     )]
     LastAddress,

@@ -31,6 +31,9 @@ pub struct Removal {
     pub cutoff: Cutoff,
     /// Whether the operator says that they were not stolen. That, or a cut-off, spares the alert that asks.
     pub not_stolen: bool,
+    /// Retire gateways even if they have not signed that they are closed.
+    #[serde(default)]
+    pub unclosed: bool,
     /// The wills of archives among them, as `retire` printed them.
     pub wills: Vec<String>,
     /// Sign again all that would end with the admins among them.
@@ -165,9 +168,9 @@ impl Admin {
         // A laptop that may be a thief's goes at once.
         let needs_proof = removal.not_stolen && !removal.force;
         let patience = if needs_proof { removal.timeout } else { removal.timeout.min(A_GLANCE) };
-        let last_to_open = names_of(&roster, self.last_to_open(&roster, &leaving, patience).await);
-        if needs_proof && !last_to_open.is_empty() {
-            return Err(AdminError::LastToOpen(last_to_open.join(" and ")).into());
+        let last_to_open = self.last_to_open(&roster, &leaving, patience).await;
+        if needs_proof {
+            last_to_open.check_is_none()?;
         }
         // A guest has no batches, so its removal waits for no archive.
         let are_all_guests = leaving.iter().all(|&machine| roster.is_guest(machine));
@@ -184,7 +187,7 @@ impl Admin {
         unclosed
             .retain(|&it| removal.not_stolen && roster.member(it).is_some_and(|it| it.role == Role::Gateway));
         let mut risks = Risks {
-            last_to_open,
+            last_to_open: last_to_open.laptops,
             unsent,
             may_have_unsent,
             unclosed: names_of(&roster, unclosed.clone()),
@@ -252,6 +255,9 @@ impl Admin {
             counts.filter_map(|(machine, trusted)| self.narrower_cutoff(&roster, machine, trusted)).collect();
         self.add_landmarks(&mut trusted, if removal.not_stolen { Spacing::WIDE } else { Spacing::USUAL })
             .await;
+        if needs_proof && !removal.unclosed && !risks.unclosed.is_empty() {
+            return Err(AdminError::Unclosed(risks.unclosed.join(", ")).into());
+        }
         let dependants = tallies.split_off(targets.len());
         let staying =
             describe(&roster, whom.staying.clone()).into_iter().map(|it| (it.role, it.name)).collect();

@@ -113,8 +113,7 @@ impl Admin {
         let announced = self.hear_of(&leaving).await;
         let archives = roster.archives().map(|it| it.id).chain(roster.archives_left_out_unseen());
         let unheard = self.note_for(&Vec::from_iter(archives.filter(is_left_out)), asked.timeout).await;
-        let last_to_open =
-            names_of(&roster, self.last_to_open(&roster, &leaving, asked.timeout.min(A_GLANCE)).await);
+        let last_to_open = self.last_to_open(&roster, &leaving, asked.timeout.min(A_GLANCE)).await.laptops;
         let unsent = self.unsent_of(&roster, &leaving, &announced);
         let may_have_unsent = names_of(&roster, writers_among(&roster, &leaving));
         let (mut planted, others): (Vec<MachineId>, Vec<_>) = admins

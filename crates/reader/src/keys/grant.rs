@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use blindmesh_roster::Roster;
 use blindmesh_seal::{GenerationId, MachineId, Note, OsEntropy, Signer, Subject};
 use blindmesh_sync::limits::ENVELOPE_BYTES;
-use blindmesh_sync::{Fault, room_for_grants};
+use blindmesh_sync::{Fault, is_granted_to_an_analyst, room_for_grants};
 use blindmesh_unseal::OpeningKey;
 
 use super::KeyDuties;
@@ -50,14 +50,24 @@ impl KeyDuties {
         wants_generation(roster) && roster.is_admin(self.signer.id()) && !roster.is_full()
     }
 
+    /// The current generation, if its envelopes were lost on their way and this laptop can make another.
+    fn generation_to_supersede(&self, roster: &Roster) -> Option<GenerationId> {
+        let current = roster.current_generation().filter(|&it| self.keyring.key(it).is_none())?;
+        let can_tell = roster.is_admin(self.signer.id()) && !roster.is_full() && self.store.is_in_step();
+        let is_lost = can_tell && !is_granted_to_an_analyst(roster, &self.store.envelopes().ok()?, current);
+        is_lost.then_some(current)
+    }
+
     /// Even the first admin waits a turn, because a heal brings its removals one side at a time.
     pub(super) async fn mint_when_needed(&self) {
-        let mut turn = Turn::default();
+        let (mut turn, mut tried) = (Turn::default(), None);
         loop {
             let roster = self.next_poll().await;
-            if turn.has_come(self.must_mint(&roster), TURN + self.wait(&roster)) {
-                turn = Turn::default();
-                self.store.mint().await;
+            // Each is tried once, since a thief can make one that no draw outdoes.
+            let lost = self.generation_to_supersede(&roster).filter(|&it| Some(it) != tried);
+            if turn.has_come(self.must_mint(&roster) || lost.is_some(), TURN + self.wait(&roster)) {
+                (turn, tried) = (Turn::default(), lost.or(tried));
+                if lost.is_some() { self.store.supersede().await } else { self.store.mint().await }
             }
             // A generation in the roster is not enough: a failed mint may have left one whose envelopes are not stored.
             let has_key = roster.current_generation().and_then(|current| self.keyring.key(current)).is_some();
@@ -91,11 +101,16 @@ impl KeyDuties {
         // A flood is for an admin to answer, with a removal that mints.
         let roster = self.store.roster();
         let must_mint = self.store.has_quorum() && self.must_mint(&roster) && !roster.has_unnamed_heads();
+        let is_lost = self.store.has_quorum() && self.generation_to_supersede(&roster).is_some();
         if must_mint {
             self.store.mint().await;
+        } else if is_lost {
+            self.store.supersede().await;
         }
         let grants = self.missing_grants(&self.store.roster());
-        !grants.is_empty() && self.grant(&grants) || must_mint
+        !grants.is_empty() && self.grant(&grants)
+            || must_mint
+            || self.store.roster().digest() != roster.digest()
     }
 
     /// An envelope from a machine that is out counts for nothing: only its recipient can tell if it is garbage.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use blindmesh_roster::Roster;
-use blindmesh_seal::{CapsuleId, GenerationId, MachineId, Subject, Target};
+use blindmesh_seal::{CapsuleId, MachineId, Subject, Target};
 use blindmesh_sync::limits::{COPIES, QUERY_CAPSULES, QUERY_DUE_CAPSULES};
 use tokio::time::{sleep, timeout};
 
@@ -14,8 +14,6 @@ use super::{KeyDuties, POLL_INTERVAL};
 struct Leaving<'a> {
     roster: &'a Roster,
     analysts: &'a [MachineId],
-    /// Those that only they are known to have.
-    generations: BTreeSet<GenerationId>,
 }
 
 impl Leaving<'_> {
@@ -23,41 +21,53 @@ impl Leaving<'_> {
         self.roster.member(machine).is_some() && !self.analysts.contains(&machine)
     }
 
+    /// One that is sealed to a generation is safe, since they take none with them.
     fn strands(&self, target: &Target) -> bool {
-        match target {
-            Target::Generation(generation) => self.generations.contains(generation),
-            Target::Direct(readers) => {
-                readers.iter().any(|it| self.analysts.contains(it))
-                    && !readers.iter().any(|&it| self.stays(it))
-            }
-        }
+        matches!(target, Target::Direct(readers)
+            if readers.iter().any(|it| self.analysts.contains(it)) && !readers.iter().any(|&it| self.stays(it)))
     }
 }
 
 impl KeyDuties {
-    /// Whether the other analysts can open all that these can. The archives are asked only if the roster leaves a doubt.
+    /// Whether the other analysts can open all that these can, of what has arrived. The archives are asked only if the
+    /// roster leaves a doubt.
     pub async fn opens_all_without(&self, analysts: &[MachineId], patience: Duration) -> bool {
-        let (roster, Ok(envelopes)) = (self.store.roster(), self.store.envelopes()) else { return false };
-        let mut leaving = Leaving { roster: &roster, analysts, generations: BTreeSet::new() };
+        let roster = self.store.roster();
+        let leaving = Leaving { roster: &roster, analysts };
+        let staying = Vec::from_iter(roster.analysts().map(|it| it.id).filter(|&it| leaving.stays(it)));
+        self.leave_every_generation(&leaving)
+            && (roster.stranded_seals(&staying).is_none()
+                || timeout(patience, self.none_due_is_stranded(&leaving)).await.unwrap_or(false))
+    }
+
+    /// Whether one who stays has each generation that they may have. No list could show that one is not needed: a blank
+    /// takes a capsule off the lists, and a backlog is on none.
+    fn leave_every_generation(&self, leaving: &Leaving<'_>) -> bool {
+        self.keyring.refresh();
+        let (roster, me, is_in_step) = (leaving.roster, self.signer.id(), self.store.is_in_step());
+        let Ok(envelopes) = self.store.envelopes() else { return false };
         let granted = |is_to: &dyn Fn(MachineId) -> bool| {
             let theirs = envelopes
                 .iter()
                 .filter(|it| matches!(it.subject(), Subject::Envelope { recipient } if is_to(recipient)));
-            BTreeSet::from_iter(theirs.map(|it| it.generation()).filter(|it| roster.contains(it)))
+            BTreeSet::from_iter(theirs.map(|it| it.generation()))
         };
-        leaving.generations = &granted(&|it| analysts.contains(&it)) - &granted(&|it| leaving.stays(it));
-        let staying = Vec::from_iter(roster.analysts().map(|it| it.id).filter(|&it| leaving.stays(it)));
-        leaving
-            .generations
-            .retain(|&generation| !staying.iter().any(|&it| roster.was_minted_for(generation, it)));
-        if leaving.generations.is_empty()
-            && staying.iter().any(|&it| roster.is_named_by_every_direct_seal(it))
-        {
-            return true;
-        }
-        // No archive lists the capsules of a generation that no removed laptop has.
-        !leaving.generations.iter().any(|&it| roster.is_closed_to_those_out(it))
-            && timeout(patience, self.none_due_is_stranded(&leaving)).await.unwrap_or(false)
+        let is_another_who_stays = |it| it != me && leaving.stays(it);
+        let (going, mut kept) =
+            (granted(&|it| leaving.analysts.contains(&it)), granted(&is_another_who_stays));
+        // Whoever has granted one has it too. A laptop that has never synced knows only its ticket's envelopes.
+        kept.extend(
+            envelopes.iter().filter(|it| is_another_who_stays(it.author())).map(|it| it.generation()),
+        );
+        let is_kept = |id| kept.contains(&id) || leaving.stays(me) && self.keyring.key(id).is_some();
+        // Envelopes that are not here may be with the minter, or with the archives.
+        let may_be_unseen =
+            |id| !is_in_step || roster.record(&id).is_some_and(|it| roster.member(it.author()).is_some());
+        let may_go = |id| {
+            going.contains(&id)
+                || may_be_unseen(id) && leaving.analysts.iter().any(|&it| roster.was_minted_for(id, it))
+        };
+        roster.generations().all(|(id, _)| is_kept(id) || !may_go(id))
     }
 
     /// Each capsule is on three archives, so all but two must show their lists.

@@ -329,7 +329,7 @@ impl Capsules {
             if is_repeat {
                 continue;
             }
-            let Some(witnesses) = wanted.get_mut(&id).filter(|_| roster.knows(capsule.heads())) else {
+            let Some(witnesses) = wanted.get_mut(&id).filter(|_| roster.can_judge(&capsule)) else {
                 continue;
             };
             let opened = match effort {

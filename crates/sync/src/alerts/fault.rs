@@ -173,6 +173,9 @@ faults! {
     KeysLost = 43, "keys_lost",
         "every archive has lost the keys to some data, which only the recovery phrase opens now",
         "Run `blindmesh recover keys` on an admin's laptop.";
+    NoKey = 29, "no_key",
+        "no laptop has a current key for the mesh",
+        "Run `blindmesh sync` on an admin's laptop, which makes one. No other laptop can. If reads then say that no key opens some files, run `blindmesh recover keys` there.";
     KeysStuck = 27, "keys_stuck",
         "this analyst cannot make or pass on keys, so others may be unable to read",
         "Check that the disk has room and can be written. If the alert then stays, restart the node.";

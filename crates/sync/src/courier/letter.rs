@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use blindmesh_roster::{Record, Roster};
+use blindmesh_roster::{Error, Record, Roster};
 use blindmesh_seal::{
     Domain, Heads, MachineId, MeshId, Note, PerPriority, Priority, Signature, Signer, Subject,
 };
@@ -68,7 +68,7 @@ pub struct Letter {
     pub(crate) losses: Option<Box<[super::CarriedQuestion]>>,
 }
 
-/// The generations that a laptop leaves out of its letter's roster, for a machine that can keep their envelopes too.
+/// The generations that a laptop leaves out of its letter's roster, and the envelopes of those and of the usable ones.
 #[derive(Clone, Debug, Encode, Decode)]
 struct Enclosure {
     /// Both are laid out as the roster is.
@@ -135,7 +135,7 @@ impl Letter {
         }
     }
 
-    /// Adds generations that its roster lacks, and their envelopes.
+    /// Adds generations that its roster lacks, and envelopes.
     pub(crate) fn enclosing(self, signer: &Signer, generations: &[Record], envelopes: &[Note]) -> Self {
         let records = framed(generations.iter().map(Record::bytes));
         let envelopes = framed(envelopes.iter().map(Note::bytes));
@@ -171,9 +171,16 @@ impl Letter {
         // An author that is new to us is admitted by what the first pass takes, and vouches in the second.
         for _ in 0..2 {
             let from_member = roster.member(self.author).is_some() && self.is_signed();
-            roster.merge(&records, from_member).or(Err(Rejection::BadRoster))?;
+            match roster.merge(&records, from_member) {
+                Ok(_) | Err(Error::Unsponsored) => {}
+                Err(_) => return Err(Rejection::BadRoster),
+            }
         }
-        if roster.has_all_of(&self.roster) { Ok(()) } else { Err(Rejection::BadRoster) }
+        if roster.has_all_of(&self.roster) {
+            return Ok(());
+        }
+        let is_from_one_out = roster.machine(self.author).is_some() && roster.member(self.author).is_none();
+        Err(if is_from_one_out && self.is_signed() { Rejection::Unsponsored } else { Rejection::BadRoster })
     }
 
     /// Whether it is as its author wrote it.

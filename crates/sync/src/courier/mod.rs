@@ -42,6 +42,10 @@ pub enum Rejection {
     OtherMesh,
     #[error("it is damaged, or it was not written by a member of this mesh")]
     BadRoster,
+    #[error(
+        "it has changes that a removed admin made and that no member had seen, which do not count; the file's data is taken all the same"
+    )]
+    Unsponsored,
     #[error("the signature is bad, so the data is damaged or forged")]
     BadBatch,
     #[error("the data is in format version {0}, which this program cannot read")]

@@ -82,6 +82,6 @@ impl Parcel {
                 capsule.id() == id && capsule.producer() == batch.producer() && capsule.has_reader_seal()
             })
             .ok_or(Rejection::BadCapsule)?;
-        if roster.knows(capsule.heads()) { Ok(capsule) } else { Err(Rejection::Withheld) }
+        if roster.can_judge(&capsule) { Ok(capsule) } else { Err(Rejection::Withheld) }
     }
 }

@@ -11,7 +11,6 @@ use crate::courier::{
     Announcement, CarriedQuestion, CheckedParcel, Letter, Parcel, Rejection, Underway, check_receipts,
 };
 use crate::keys::has_sure_keys;
-use crate::limits::EARLY_ENVELOPE_BYTES;
 use crate::wire::Sighting;
 use crate::{Now, Receipt};
 
@@ -39,30 +38,13 @@ impl Engine {
         }
         let losses = self.deliveries.questions.answered(cx!(self));
         letter.losses = Some(losses.into_boxed_slice()).filter(|it| !it.is_empty());
-        let held_back = self.roster.beyond(roster.ids());
-        // If they cannot be read, the generations stay behind too.
-        let mut envelopes = self.side.with_keys(|it| it.envelopes_at_hand(cx!(self)));
-        envelopes.retain(|envelope| !roster.contains(&envelope.generation()));
-        let bytes: usize = envelopes.iter().map(|envelope| envelope.bytes().len()).sum();
-        if (1..=EARLY_ENVELOPE_BYTES).contains(&bytes) {
-            letter.enclosing(&self.signer, &held_back, &envelopes)
-        } else {
-            letter
-        }
+        self.with_envelopes(letter, &roster)
     }
 
     /// Takes a letter's roster, or as much of it as an admin who is still a member stands behind.
     pub fn take_letter(&mut self, now: Now, letter: &Letter) -> Result<(), Rejection> {
         self.begin_activity(now);
-        self.change_roster(|roster| letter.merge_into(roster))?;
-        let mut roster = self.roster.clone();
-        // The envelopes first, so that they are there to go ahead of the records.
-        if self.role != Role::Gateway
-            && let Some(envelopes) = letter.open_enclosure(&mut roster)
-            && self.add_notes(now, &envelopes).is_ok()
-        {
-            self.add_roster(now, &roster).or(Err(Rejection::BadRoster))?;
-        }
+        self.take_roster_of(now, letter)?;
         if let Some(time) = letter.time {
             self.side.with_publisher(|it| it.on_time(cx!(self), time));
         }

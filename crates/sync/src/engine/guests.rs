@@ -6,7 +6,7 @@
 
 use blindmesh_seal::MachineId;
 
-use crate::wire::{Frame, Message};
+use crate::wire::{Frame, Message, NoteMessage};
 use crate::{Engine, Query};
 
 impl Engine {
@@ -25,6 +25,8 @@ pub(super) fn may_send(guest: MachineId, frame: &Frame) -> bool {
     match message {
         // Checking in, and who is alive and well.
         Visit { .. } | Knock | Ping(_) | Beat { .. } | Probe { .. } | Reports(_) | WantReports => true,
+        // The envelopes that go with a generation's record. No other note is taken.
+        Notes(NoteMessage::Push(_)) => true,
         // Who has what.
         Follow(_) | FollowLike(_) | Explain(_) | AskAbout(_) => true,
         // Certain reads.

@@ -1,11 +1,14 @@
 //! What the engine's driver may ask about the roster, and how a change of it reaches the other parts.
 
 use blindmesh_roster::{Error, Role, Roster};
-use blindmesh_seal::{Heads, RecordId};
+use blindmesh_seal::{Heads, MachineId, RecordId};
 use bytes::Bytes;
 
 use super::Side;
+use crate::courier::{Letter, Rejection};
 use crate::job::Outcome;
+use crate::keys::fit_to_relay;
+use crate::limits::EARLY_ENVELOPE_BYTES;
 use crate::membership::{Embargo, Share};
 use crate::wire::Message;
 use crate::{Answer, ConnId, Engine, Event, Nonce, Now};
@@ -39,6 +42,45 @@ impl Engine {
         } else {
             self.roster.clone()
         }
+    }
+
+    /// Adds to a letter the envelopes of its roster's usable generations, and the generations that were held back from it.
+    pub(super) fn with_envelopes(&mut self, letter: Letter, roster: &Roster) -> Letter {
+        let mut at_hand = self.side.with_keys(|it| it.envelopes_at_hand(cx!(self)));
+        at_hand.extend(self.relayed.at_hand(&self.roster));
+        let (carried, mut envelopes): (_, Vec<_>) =
+            at_hand.into_iter().partition(|envelope| roster.contains(&envelope.generation()));
+        let mut held_back = self.roster.beyond(roster.ids());
+        // If they cannot be read, the generations stay behind too.
+        if !(1..=EARLY_ENVELOPE_BYTES).contains(&envelopes.iter().map(|it| it.bytes().len()).sum()) {
+            (held_back, envelopes) = Default::default();
+        }
+        envelopes.extend(fit_to_relay(roster, carried));
+        if envelopes.is_empty() { letter } else { letter.enclosing(&self.signer, &held_back, &envelopes) }
+    }
+
+    /// Takes a letter's roster together with its envelopes. A gateway takes no generation that was held back.
+    pub(super) fn take_roster_of(&mut self, now: Now, letter: &Letter) -> Result<(), Rejection> {
+        let mut roster = self.roster.clone();
+        let merged = letter.merge_into(&mut roster);
+        let mut with_held_back = roster.clone();
+        // The envelopes first, so that they are there to go ahead of the records.
+        if let Some(envelopes) = merged.ok().and_then(|()| letter.open_enclosure(&mut with_held_back)) {
+            if self.role == Role::Gateway {
+                let carried = fit_to_relay(&roster, envelopes).iter().map(|it| it.bytes().clone()).collect();
+                self.relayed.keep(cx!(self), letter.author, carried).or(Err(Rejection::BadRoster))?;
+            } else if self.add_notes(now, &envelopes).is_ok() {
+                roster = with_held_back;
+            }
+        }
+        self.add_roster(now, &roster).or(Err(Rejection::BadRoster))?;
+        merged
+    }
+
+    /// The heads that a gateway is known to have shown, at a visit or in a letter.
+    pub fn heads_shown_by(&self, gateway: MachineId, now: Now) -> Vec<Heads> {
+        let sighted = self.sightings.of(gateway, now).map(|(_, heads)| heads);
+        sighted.into_iter().chain(self.sightings.awareness.shown_by(gateway)).cloned().collect()
     }
 
     /// Whether enough archives have answered since the start for the roster to count as fresh.

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use blindmesh_roster::Record;
+use blindmesh_roster::{Record, Role};
 use blindmesh_seal::{Note, Subject};
 use bytes::Bytes;
 
@@ -18,7 +18,15 @@ use crate::peers::Conn;
 impl Keys {
     /// These records are about to be sent.
     pub fn send_envelopes_ahead(&mut self, cx: &mut Cx, conn: ConnId, records: &[Record]) {
-        if cx.conns.get(conn).is_some_and(Conn::is_archive) {
+        // Peers are sent a record before we hear that our roster has it.
+        self.take_early_envelopes(cx);
+        if cx.role == Role::Archive
+            && cx.conns.get(conn).is_some_and(|open| open.role.is_some_and(Role::reads))
+        {
+            // An analyst would pull them, but may be gone by then. A guest never would.
+            let envelopes = self.unspread_envelopes(cx, records);
+            self.push_notes(cx, &[conn], &envelopes);
+        } else if cx.conns.get(conn).is_some_and(Conn::is_archive) {
             let ids: BTreeSet<_> = records.iter().map(Record::id).collect();
             let mut envelopes = self.envelopes_at_hand(cx);
             envelopes.retain(|envelope| ids.contains(&envelope.generation()));

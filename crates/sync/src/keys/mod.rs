@@ -8,13 +8,15 @@
 //! - `early`, `relay` and `refused` keep a generation's envelopes with its record.
 //! - `inbox` keeps a flood of rewraps from holding up receipts.
 //! - `retire` tracks each capsule from "a removed laptop could open this" to "erased".
-//! - `handouts` keeps what analysts seal to guests. A guest is sent no note.
+//! - `handouts` keeps what analysts seal to guests. A guest is sent no rewrap.
+//! - `keyless` raises the alert while no laptop has a key that gateways can seal to.
 
 mod early;
 mod ending;
 mod fellows;
 mod handouts;
 mod inbox;
+mod keyless;
 mod pull;
 mod refused;
 mod relay;
@@ -36,9 +38,11 @@ use self::fellows::Rounds;
 use self::handouts::Handouts;
 pub(crate) use self::handouts::{Route as HandoutRoute, keyed_for_guest, manifests_for_guest};
 use self::inbox::Inbox;
+use self::keyless::Keyless;
+pub use self::keyless::is_granted_to_an_analyst;
 use self::pull::Pull;
 use self::refused::Refused;
-pub(crate) use self::relay::Relayed;
+pub(crate) use self::relay::{Relayed, fit_to_relay};
 use self::report::PeerKeys;
 use self::retire::Retirement;
 pub use self::room::room_for_grants;
@@ -66,6 +70,7 @@ pub(crate) struct Keys {
     refused: Refused,
     /// Whether some of the current generation's are missing.
     lacks_envelopes: bool,
+    keyless: Keyless,
     /// See [`Self::spread_records`].
     spread: Vec<RecordId>,
     /// What an analyst last heard was left to rewrap and to erase, and the first closed generation then.
@@ -115,6 +120,10 @@ fn lots(notes: &[Note]) -> impl Iterator<Item = Vec<bytes::Bytes>> {
 
 fn is_envelope(note: &Note) -> bool {
     matches!(note.subject(), Subject::Envelope { .. })
+}
+
+fn are_envelopes(roster: &Roster, notes: &[bytes::Bytes]) -> bool {
+    notes.iter().all(|it| Note::parse_trusted(roster.mesh(), it.clone()).is_ok_and(|note| is_envelope(&note)))
 }
 
 /// Whether a note is worth spreading: an envelope for an analyst, or an analyst's rewrap under a
@@ -259,6 +268,7 @@ impl Keys {
         }
         self.forget_lost_keys_if_whole(cx);
         self.store_refused(cx);
+        self.keyless.tick(cx);
         self.erase_retired(cx);
         self.handouts.begin_if_outdated(cx);
         self.save_grace_if_due(cx);
@@ -291,6 +301,9 @@ impl Keys {
             NoteMessage::Want { ids, .. } if ids.len() > NOTES_PER_MESSAGE => return Err(Refusal::TooMuch),
             NoteMessage::WantRewraps(capsules) if capsules.len() > NOTES_PER_MESSAGE => {
                 return Err(Refusal::TooMuch);
+            }
+            NoteMessage::Push(notes) if cx.roster.is_guest(peer.id) && !are_envelopes(cx.roster, &notes) => {
+                return Err(Refusal::Unexpected);
             }
 
             NoteMessage::WantRewraps(capsules) => self.give_rewraps(cx, conn, capsules),
@@ -329,6 +342,7 @@ impl Keys {
         if !envelopes.is_empty() {
             self.last_read = envelopes;
         }
+        self.keyless.review(cx.roster, &self.last_read);
     }
 
     fn are_durable(&self) -> bool {

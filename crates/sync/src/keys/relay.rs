@@ -2,6 +2,7 @@
 //!
 //! Were that archive and the laptop then lost, the fleet would seal to a key that nobody has. So an archive that does
 //! not know two others to have them gives them to the gateway too, and one that lacks them asks its gateways.
+//! A courier's file carries them too, to a gateway and from one.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -23,7 +24,7 @@ const RELAYED_FILE: &str = "envelopes";
 /// The latest envelopes that a gateway was given. It can open none of them.
 #[derive(Default)]
 pub(crate) struct Relayed {
-    /// By the archive that sent them, oldest first. One that floods us then pushes out only its own.
+    /// By the archive that sent them, or the author of the courier's file, oldest first. One that floods us then pushes out only its own.
     envelopes: BTreeMap<MachineId, Vec<ByteVec>>,
     /// The connection on which each archive last had them, so that none can spend our budget by asking again.
     given: BTreeMap<MachineId, ConnId>,
@@ -72,6 +73,11 @@ impl Relayed {
         self.envelopes.values().flatten().map(|bytes| &bytes[..]).collect()
     }
 
+    pub fn at_hand(&self, roster: &Roster) -> Vec<Note> {
+        let parse = |bytes| Note::parse_trusted(roster.mesh(), Bytes::copy_from_slice(bytes)).ok();
+        self.distinct().into_iter().filter_map(parse).collect()
+    }
+
     pub fn give(&mut self, cx: &mut Cx, archive: Peer) {
         let envelopes = Vec::from_iter(self.distinct().into_iter().map(Bytes::copy_from_slice));
         if !envelopes.is_empty() && self.given.insert(archive.id, archive.conn) != Some(archive.conn) {
@@ -87,6 +93,17 @@ pub(super) fn are_any_lacking(roster: &Roster, envelopes: &[Note]) -> bool {
     let real = envelopes.iter().filter(|note| note.generation() == current && is_by_a_member(roster, note));
     let granted = BTreeSet::from_iter(real.map(Note::subject));
     roster.analysts_before(current).any(|recipient| !granted.contains(&Subject::Envelope { recipient }))
+}
+
+/// Those of the envelopes that a gateway should carry: members' grants of usable generations, as many as fit a frame.
+pub(crate) fn fit_to_relay(roster: &Roster, mut envelopes: Vec<Note>) -> Vec<Note> {
+    envelopes.retain(|it| {
+        roster.is_usable_generation(it.generation())
+            && is_by_a_member(roster, it)
+            && it.bytes().len() <= NOTE_MESSAGE_BYTES / RELAYED_ENVELOPES
+    });
+    envelopes.truncate(RELAYED_ENVELOPES);
+    envelopes
 }
 
 pub(super) fn is_by_a_member(roster: &Roster, note: &Note) -> bool {
@@ -109,19 +126,22 @@ fn can_relay(open: &Conn) -> bool {
 impl Keys {
     /// The envelopes that should go with these records to a gateway.
     pub fn envelopes_to_relay(&mut self, cx: &mut Cx, conn: ConnId, records: &[Record]) -> Vec<Bytes> {
-        let is_shared = |id| cx.roster.is_usable_generation(id) && records.iter().any(|it| it.id() == id);
-        if !cx.conns.get(conn).is_some_and(can_relay)
-            || !records.iter().any(|record| cx.roster.is_usable_generation(record.id()))
-            || self.archives_in_step(cx) >= COPIES - 1
-        {
+        if !cx.conns.get(conn).is_some_and(can_relay) {
             return Vec::new();
         }
-        let envelopes = self.envelopes_at_hand(cx);
-        let shared =
-            envelopes.iter().filter(|it| is_shared(it.generation()) && is_by_a_member(cx.roster, it));
-        // Too many of those would not fit a frame.
-        let shared = shared.filter(|it| it.bytes().len() <= NOTE_MESSAGE_BYTES / RELAYED_ENVELOPES);
-        shared.map(|envelope| envelope.bytes().clone()).take(RELAYED_ENVELOPES).collect()
+        self.unspread_envelopes(cx, records).iter().map(|envelope| envelope.bytes().clone()).collect()
+    }
+
+    /// The envelopes of the usable generations among these records, unless two other archives are known to have them.
+    pub(super) fn unspread_envelopes(&mut self, cx: &mut Cx, records: &[Record]) -> Vec<Note> {
+        let usable = records.iter().map(Record::id).filter(|&id| cx.roster.is_usable_generation(id));
+        let usable = BTreeSet::from_iter(usable);
+        if usable.is_empty() || self.archives_in_step(cx) >= COPIES - 1 {
+            return Vec::new();
+        }
+        let mut envelopes = self.envelopes_at_hand(cx);
+        envelopes.retain(|envelope| usable.contains(&envelope.generation()));
+        fit_to_relay(cx.roster, envelopes)
     }
 
     /// Asks those of these connections that are gateways', if we lack the envelopes of the current generation.

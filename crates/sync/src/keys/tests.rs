@@ -592,3 +592,64 @@ fn a_rewrap_has_not_ended_while_only_an_announcement_tells_of_some_data() {
 fn with_no_certain_read_a_rewrap_ends_only_on_the_word_of_every_archive() {
     assert_eq!(left_after_each_report(&ARCHIVES, None), [1, 1, 1, 1, 0]);
 }
+
+#[test]
+fn envelopes_that_came_ahead_of_their_generation_go_on_with_it_to_every_kind_of_peer() {
+    let (mut kit, mut keys, _) = after_a_removal();
+    kit.roster.admit(&signer(ADMIN), &[request("guest", Role::Guest)], false).unwrap();
+    let before = without_a_generation(&mut kit);
+    let record = kit.roster.mint(&signer(ADMIN), sealing_key("third generation")).unwrap();
+    let granted = envelope(&kit, ADMIN, id(ADMIN), 0);
+    let (after, admin) = (std::mem::replace(&mut kit.roster, before), kit.peer(ADMIN));
+    keys.on_message(&mut kit.cx(), admin, NoteMessage::Push(vec![granted.clone()])).unwrap();
+
+    kit.roster = after;
+    for name in [ARCHIVES[1], ADMIN, "guest"] {
+        let conn = kit.connect(name);
+        keys.send_envelopes_ahead(&mut kit.cx(), conn, std::slice::from_ref(&record));
+        let sent = kit.sent(conn);
+        assert!(
+            matches!(&sent[..], [Message::Notes(NoteMessage::Push(notes))] if *notes == [granted.clone()]),
+            "{name}"
+        );
+    }
+    let gateway = kit.connect(GATEWAYS[0]);
+    assert_eq!(keys.envelopes_to_relay(&mut kit.cx(), gateway, &[record]), [granted]);
+}
+
+fn without_a_generation(kit: &mut Kit) -> Roster {
+    let trust = blindmesh_roster::Trust { machine: id(GATEWAYS[1]), tips: [].into() };
+    kit.roster.remove(&signer(ADMIN), vec![trust]).unwrap();
+    kit.roster.clone()
+}
+
+#[test]
+fn a_guest_may_push_envelopes_and_no_rewrap() {
+    let (mut kit, mut keys, capsule) = after_a_removal();
+    kit.roster.admit(&signer(ADMIN), &[request("guest", Role::Guest)], false).unwrap();
+    let (guest, granted) = (kit.peer("guest"), envelope(&kit, ADMIN, id(ADMIN), 0));
+    let blank =
+        Note::blank(&signer(ADMIN), kit.roster.heads(), kit.roster.current_generation().unwrap(), capsule);
+    for (note, handled) in [(granted, Ok(())), (blank.bytes().clone(), Err(Refusal::Unexpected))] {
+        assert_eq!(keys.on_message(&mut kit.cx(), guest, NoteMessage::Push(vec![note])), handled);
+    }
+}
+
+#[test]
+fn it_is_an_alert_while_no_laptop_has_a_current_key() {
+    let (mut kit, mut keys, _) = after_a_removal();
+    let stands_after_a_minute = |kit: &mut Kit, keys: &mut Keys| {
+        keys.keep_house(&mut kit.cx(), &Claims::default());
+        kit.advance(std::time::Duration::from_secs(60));
+        keys.keep_house(&mut kit.cx(), &Claims::default());
+        kit.config.alerts.standing().contains_key(&crate::Fault::NoKey)
+    };
+    for (recipient, stands) in [(kit.roster.recovery_id(), true), (id(ADMIN), false)] {
+        let note = Note::verify(kit.roster.mesh(), envelope(&kit, ADMIN, recipient, 0)).unwrap();
+        keys.add_notes(&mut kit.cx(), &[note]).unwrap();
+        assert_eq!(stands_after_a_minute(&mut kit, &mut keys), stands);
+    }
+    without_a_generation(&mut kit);
+    keys.on_roster_changed(&mut kit.cx());
+    assert!(stands_after_a_minute(&mut kit, &mut keys));
+}

@@ -1,5 +1,5 @@
-//! Which gateways have shown that they know of every removal. Unlike a sighting, that outlasts a restart, and a courier
-//! can bring it. It only ends an alert, so hearsay will do.
+//! Which gateways have shown that they know of every removal, and of the generation after it. Unlike a sighting, that
+//! outlasts a restart, and a courier can bring it. It only ends an alert, or lets a laptop be retired, so hearsay will do.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -34,11 +34,23 @@ impl Awareness {
             || self.shown.get(&gateway).is_some_and(|(heads, _)| roster.is_up_to_date(heads))
     }
 
+    pub fn shown_by(&self, gateway: MachineId) -> Option<&Heads> {
+        self.shown.get(&gateway).map(|(heads, _)| heads)
+    }
+
+    /// Whether these heads are the first to show that it has the generation which followed a removal.
+    fn show_a_new_generation(&self, roster: &Roster, gateway: MachineId, heads: &Heads) -> bool {
+        let has_one = |heads| roster.leads_to_a_usable_generation(heads);
+        roster.generations().nth(1).is_some()
+            && !self.shown_by(gateway).is_some_and(has_one)
+            && has_one(heads)
+    }
+
     /// Says whether it is news.
     pub fn note(&mut self, roster: &Roster, gateway: MachineId, heads: &Heads, is_carried: bool) -> bool {
         let is_news = roster.member(gateway).is_some_and(|it| it.role == Role::Gateway)
             && heads.len() <= HEADS
-            && !self.is_aware(roster, gateway)
+            && (!self.is_aware(roster, gateway) || self.show_a_new_generation(roster, gateway, heads))
             && roster.is_up_to_date(heads);
         if is_news {
             self.shown.insert(gateway, (heads.clone(), is_carried));

@@ -1,6 +1,6 @@
 //! When each machine was last heard from, and with what roster.
 //!
-//! This is for operators: which gateways are silent, and who has not seen a removal. No rule uses it.
+//! This is for operators: which gateways are silent, and who has not seen a removal. No rule of the protocol uses it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

@@ -313,6 +313,14 @@ impl KeyStore for Laptop {
         unreachable!("it mints nothing")
     }
 
+    fn supersede(&self) -> BoxFuture<'_, ()> {
+        unreachable!("it mints nothing")
+    }
+
+    fn is_in_step(&self) -> bool {
+        false
+    }
+
     fn send_handouts(&self, _: MachineId, _: &[blindmesh_seal::Handout]) {}
 
     fn send_rewraps(&self, _: MachineId, _: &[Note]) {

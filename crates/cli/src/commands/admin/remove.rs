@@ -37,6 +37,12 @@ pub struct Remove {
     /// Say that they were not stolen, so all that they wrote is true. Without this or a --trust flag, you are asked afterwards
     #[arg(long, conflicts_with = "CutoffFlags")]
     not_stolen: bool,
+    // Lets a gateway be retired that can no longer run `close`; there is no figure for that. Off, since files that it
+    // saved since its last visit would be stranded. Give it when the gateway is dead. See journal/what-a-card-signs.md.
+    /// Retire these gateways although `blindmesh close` has not been run on them. Whatever they have not sent stays on their cards
+    #[arg(long, requires = "not_stolen")]
+    #[serde(default)]
+    unclosed: bool,
     /// A file with what `blindmesh retire` printed on one of these archives, so that its seat passes to its heir
     #[arg(long, value_name = "FILE", requires = "not_stolen", value_parser = read_will)]
     #[serde(default)]
@@ -166,6 +172,8 @@ impl Call for Remove {
             timeout: self.syncing.sync_timeout,
             cutoff: self.cutoff.cutoff(),
             not_stolen: self.not_stolen,
+            // A dry run signs nothing, and its plan names them.
+            unclosed: self.unclosed || self.consent.dry_run,
             wills: self.will,
             force: self.force,
         };
@@ -258,7 +266,7 @@ pub fn show_risks(
     if !unclosed.is_empty() {
         writeln!(
             out,
-            "Reads of {} will warn of that until you run `blindmesh write-off`. To avoid it, first run `blindmesh close` there.",
+            "To retire {} takes --unclosed, and reads will warn until you run `blindmesh write-off`. To avoid both, first run `blindmesh close` there.",
             unclosed.join(", ")
         )?;
     }
