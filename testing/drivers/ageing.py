@@ -131,7 +131,7 @@ def replace_a_gateway(mesh: Churn, usual: int) -> None:
         mesh.write(mesh.worn)
     mesh.worn.stop()
     time.sleep(mesh.options.dead_for_s)
-    mesh.admin.output("remove", "worn", "--yes", "--not-stolen")
+    mesh.admin.output("remove", "worn", "--yes", "--not-stolen", "--unclosed")
     admit(mesh.admin, "gateway", [(mesh.node("heir"), [])], mesh.root / "ticket", "--replaces", "worn")
     mesh.settle()
     print(f"a replacement costs another gateway {mesh.visit()[0] - usual} bytes")

@@ -136,7 +136,7 @@ fn cure_on_a_busy_replacement(station: &str, cure: &str, checks: &str) {
     let before = format!(
         r#"```console
 {station}$ systemctl stop blindmesh && rm -r /var/lib/blindmesh && blindmesh request --role gateway --name heir > heir.request
-ada$ blindmesh remove {station} --not-stolen --yes
+ada$ blindmesh remove {station} --not-stolen --unclosed --yes
 ada$ blindmesh admit --role gateway --replaces {station} --out heir.ticket heir.request
 {station}$ blindmesh join heir.ticket && mkdir "$WORLD/logger"
 {station}$ printf 'watch = "%s"\nhold-back = ["*.raw"]\n' "$WORLD/logger" > /var/lib/blindmesh/config.toml

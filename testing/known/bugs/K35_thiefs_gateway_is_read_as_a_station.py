@@ -11,7 +11,7 @@ from _known import *
 mesh = Mesh()
 tom = mesh.analyst("tom", "--admin")
 mesh.gauge.put("level.txt", b"true", "--wait")
-FAULT and tom("remove", "gauge", "--not-stolen", "--yes")
+FAULT and tom("remove", "gauge", "--not-stolen", "--unclosed", "--yes")
 (his,) = mesh.enrol("gateway", ["gauge-2"], *["--replaces", "gauge"] * FAULT, by=tom)
 tom("sync"), his("sync"), his.put("level.txt", b"false", "--wait")
 read = mesh.ada.may("get", "gauge/level.txt")

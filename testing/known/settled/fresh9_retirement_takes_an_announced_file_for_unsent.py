@@ -22,5 +22,5 @@ until(lambda: mesh.gauge.may("sync").rc == 0, "the announcement")
 mesh.gauge.stop(9)
 for archive in holders if FAULT else []:
     archive.stop(9)
-removal = mesh.ada.may("remove", "gauge", "--not-stolen", "--yes")
+removal = mesh.ada.may("remove", "gauge", "--not-stolen", "--unclosed", "--yes")
 verdict(removal.rc != 0, f"remove exits {removal.rc}: {removal.err[-300:]}")

@@ -32,7 +32,7 @@ with Mesh() as mesh:
     backup = image(ada)
     ada.call("orders", "--cancel", order)
     wait_for(order, "cancelled", gauge)
-    ada.call("remove", "gauge", "--not-stolen", "--yes")
+    ada.call("remove", "gauge", "--not-stolen", "--unclosed", "--yes")
     [heir] = mesh.enrol("gateway", ["heir"], "--replaces", "gauge")
     mesh.settle()
     if FAULT:

@@ -34,7 +34,7 @@ rewrapped = time.monotonic()
 for spare in spares:
     time.sleep(max(0, rewrapped + (spares.index(spare) + 1) * GRACE * 0.6 - time.monotonic()))
     if FAULT:
-        ada("remove", spare.name, "--not-stolen", "--yes")
+        ada("remove", spare.name, "--not-stolen", "--unclosed", "--yes")
         assert within(30, lambda: left_to_do(archives)[0] == 0)
 time.sleep(GRACE * 0.4)
 

@@ -27,7 +27,7 @@ assert all(it["synced"] for it in given)
 
 if RESTATE:
     if FAULT:
-        ben("remove", "gauge", "--not-stolen", "--yes")
+        ben("remove", "gauge", "--not-stolen", "--unclosed", "--yes")
     ada("sync")
     ada("recover", "restate", "--without", "ben", "--undo-removals", "--yes", "--phrase-file", ROOT / "phrase")
 else:

@@ -22,7 +22,7 @@ if FAULT:
     cy("remove", "ada", "--not-stolen", "--keep-deeds", "--keep", "di", "--yes")
     cy("keep", "--admitted-by", "ada", "--yes")
 di("sync")
-assert "1 object trusted, 0 suspect" in di("remove", "old", "--not-stolen", "--yes", "--sync-timeout", "0s").err
+assert "1 object trusted, 0 suspect" in di("remove", "old", "--not-stolen", "--unclosed", "--yes", "--sync-timeout", "0s").err
 cy("recover", "restate", "--yes", "--phrase-file", ROOT / "phrase")
 assert within(60, lambda: cy("get", "old/level.csv", ok=False).rc == 0)
 di("sync"), cy("sync")

@@ -22,7 +22,7 @@ put("first", b"x")
 copy_folder("gauge", "old")
 if IS_VOUCHED:
     shutil.rmtree(ROOT / "gauge")
-    bm("ada", "remove", "gauge", "--not-stolen", "--yes")
+    bm("ada", "remove", "gauge", "--not-stolen", "--unclosed", "--yes")
     enrol("gateway", ["gauge"], "--replaces", "gauge")
 else:
     shutil.rmtree(ROOT / "gauge/data")

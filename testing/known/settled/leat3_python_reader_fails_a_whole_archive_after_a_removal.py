@@ -25,7 +25,7 @@ gauge.put("flow.txt", b"7.5", "--wait")
 gauge("sync")
 ada("write-off", "gauge", "--yes")
 if FAULT:
-    ada("remove", "gauge", "--not-stolen", "--yes")
+    ada("remove", "gauge", "--not-stolen", "--unclosed", "--yes")
 mesh.spread()
 archive, phrase = mesh.A[0], mesh.phrase.read_bytes()
 archive("recover", "read", "--stale", "--from", archive.dir, "--output", mesh.root / "rescued", data=phrase)

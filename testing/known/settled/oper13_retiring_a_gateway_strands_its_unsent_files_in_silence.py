@@ -24,7 +24,7 @@ print(
     [(a.j("stations")[0].get("report") or {}).get("waiting_objects") for a in A],
     "objects that wait",
 )
-done = ada("remove", "gauge", "--not-stolen", "--yes", ok=False)
+done = ada("remove", "gauge", "--not-stolen", "--unclosed", "--yes", ok=False)
 print(done.said), print(gauge("sync", ok=False, limit=20, may_hang=True).err)
 read = ada.mirror()
 is_told = (

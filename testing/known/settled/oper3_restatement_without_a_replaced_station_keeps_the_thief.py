@@ -14,7 +14,7 @@ ada, A = mesh(3)
 ada("sync")
 gauge.put("level.csv", b"true", "--wait")
 if FAULT:
-    ada("remove", "gauge-3", "--not-stolen", "--yes")
+    ada("remove", "gauge-3", "--not-stolen", "--unclosed", "--yes")
     [gauge] = enrol(ada, "gateway", [Node("gauge-4")], "--replaces", "gauge-3")
     ada("sync"), gauge("sync")
 done = ada("recover", "restate", "--without", "gauge-3", "--yes", data=phrase(), ok=False)

@@ -26,7 +26,7 @@ gauge.stop(9)
 for number in range(70 if FAULT else 10):
     (LOGGER / f"{number:04}.jpg").write_bytes(os.urandom(3000)), time.sleep(0.01)
 append(log, rows(300, 100)), log.rename(LOGGER / "level-may.csv"), append(log, rows(400, 100))
-ada("remove", "gauge", "--yes", "--not-stolen")
+ada("remove", "gauge", "--yes", "--not-stolen", "--unclosed")
 (gauge,) = enrol(ada, "gateway", [Node("gauge-b", *WATCH)], "--replaces", "gauge")
 gauge("sync"), gauge.start(), time.sleep(2), gauge("sync")
 

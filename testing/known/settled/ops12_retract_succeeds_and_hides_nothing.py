@@ -21,7 +21,7 @@ if "--replaced" in sys.argv:
     for first in 0, 200:
         append(LOGGER / "level.csv", rows(first, 200)), gauge("sync")
     if FAULT:
-        gauge.stop(), ada("remove", "gauge", "--yes", "--not-stolen")
+        gauge.stop(), ada("remove", "gauge", "--yes", "--not-stolen", "--unclosed")
         (gauge,) = enrol(ada, "gateway", [Node("gauge-b", *WATCH)], "--replaces", "gauge")
         gauge("sync"), gauge.start(), gauge("sync")
     target = name

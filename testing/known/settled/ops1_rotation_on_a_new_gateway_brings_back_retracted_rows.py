@@ -28,7 +28,7 @@ gauge.stop()
 if "--wipe" in sys.argv:
     shutil.rmtree(gauge.dir / "data")
 else:
-    ada("remove", "gauge", "--yes", "--not-stolen")
+    ada("remove", "gauge", "--yes", "--not-stolen", "--unclosed")
     (gauge,) = enrol(ada, "gateway", [Node("gauge-b", *WATCH)], "--replaces", "gauge")
 gauge("sync"), gauge.start(), gauge("sync")
 print("before the rotation:", ada.mirror().said)

@@ -25,7 +25,7 @@ gauge.stop()
 if FAULT and "--wipe" in sys.argv:
     shutil.rmtree(gauge.dir / "data")
 elif FAULT:
-    ada("remove", "gauge", "--yes", "--not-stolen")
+    ada("remove", "gauge", "--yes", "--not-stolen", "--unclosed")
     (gauge,) = enrol(ada, "gateway", [Node("gauge-b", *WATCH)], "--replaces", "gauge")
 gauge("sync"), gauge.start(), time.sleep(1), gauge("sync")
 assert count_rows(ada.mirror()) == {"gauge/today.csv": 201, "gauge/year.csv": 500}

@@ -41,7 +41,7 @@ shutil.rmtree(LOGGER), LOGGER.mkdir()
 if "--wipe" in sys.argv:
     shutil.rmtree(gauge.dir / "data")
 else:
-    ada("remove", "gauge", "--yes", "--not-stolen")
+    ada("remove", "gauge", "--yes", "--not-stolen", "--unclosed")
     (gauge,) = enrol(ada, "gateway", [Node("gauge-b", *WATCH)], "--replaces", "gauge")
 gauge("sync"), gauge.start(), gauge("sync")
 day("2026-06-01", rain=0 if FAULT else 2)

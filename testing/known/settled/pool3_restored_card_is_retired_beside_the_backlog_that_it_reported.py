@@ -41,5 +41,5 @@ gauge.start()
 time.sleep(15 if IS_DARK else 8)
 assert gauge.count("unreplicated") == 1
 gauge.stop()
-removal = mesh.ada.may("remove", "gauge", "--not-stolen", "--yes")
+removal = mesh.ada.may("remove", "gauge", "--not-stolen", "--unclosed", "--yes")
 verdict("unsent objects" not in removal.err, f"beside a reported file, remove exits {removal.rc}: {removal.err[-200:]}")

@@ -19,7 +19,7 @@ ada, A = mesh(3)
 [ben] = enrol(ada, "analyst", [Node("ben")], "--admin")
 [weir] = enrol(ada, "gateway", [Node("weir")])
 ada("sync"), weir.put("level.csv", b"1.42\n", "--wait")
-ada("remove", "weir", "--not-stolen", "--yes")
+ada("remove", "weir", "--not-stolen", "--unclosed", "--yes")
 ben("remove", "ada", "--yes"), ben("keep", "--admitted-by", "ada", "--yes")
 assert ben("get", "weir/level.csv").out == b"1.42\n"
 

@@ -23,11 +23,11 @@ ada("sync"), first.put("level.csv", b"2025\n", "--wait")
     ben("remove", "ada", "--not-stolen", "--keep-deeds", "--keep", "cy", "--yes"),
     ben("keep", "--admitted-by", "ada", "--yes"),
 )
-ben("remove", "weir", "--not-stolen", "--yes")
+ben("remove", "weir", "--not-stolen", "--unclosed", "--yes")
 [second] = enrol(ben, "gateway", [Node("weir-2")], "--replaces", "weir")
 ben("sync"), second("sync"), second.put("level.csv", b"2026\n", "--wait")
 assert cy("get", "weir/level.csv").out == b"2026\n"
 
-removal = (cy if FAULT else ben)("remove", "weir-2", "--not-stolen", "--yes", ok=False)
+removal = (cy if FAULT else ben)("remove", "weir-2", "--not-stolen", "--unclosed", "--yes", ok=False)
 read = ben("get", "weir/level.csv", ok=False)
 verdict(read.out != b"2026\n", f"remove: {removal.said}; get: {read.said}")

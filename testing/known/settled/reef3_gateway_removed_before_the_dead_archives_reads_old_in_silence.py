@@ -29,7 +29,7 @@ for node in gauge, *lost:
 for a in left:
     a.start()
 
-retire = lambda: ada("remove", "gauge", "--not-stolen", "--yes")
+retire = lambda: ada("remove", "gauge", "--not-stolen", "--unclosed", "--yes")
 if FAULT:
     retire()
 plan = ada("recover", "restate", *(word for a in lost for word in ("--without", a.name)), "--yes", data=phrase())

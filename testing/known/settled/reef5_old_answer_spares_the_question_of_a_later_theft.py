@@ -18,7 +18,7 @@ ada, A = mesh(3)
 [weir] = enrol(ada, "gateway", [Node("weir")])
 ada("sync"), weir.put("level.csv", b"true\n", "--wait")
 if FAULT:
-    ada("remove", "weir", "--not-stolen", "--yes")
+    ada("remove", "weir", "--not-stolen", "--unclosed", "--yes")
     ada("recover", "restate", "--keep", "weir", "--yes", data=phrase())
     assert within(60, lambda: weir("sync", ok=False).rc == 0), "the gateway does not come back"
 weir.put("level.csv", b"false\n", "--wait")

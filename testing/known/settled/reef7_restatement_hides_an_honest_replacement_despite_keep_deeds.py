@@ -19,16 +19,16 @@ ada, A = mesh(3)
 [ben] = enrol(ada, "analyst", [Node("ben")], "--admin")
 first, ford = enrol(ada, "gateway", [Node("weir"), Node("ford")])
 ada("sync"), first.put("level.csv", b"2025\n", "--wait")
-ben("remove", "weir", "--not-stolen", "--yes"), ada("sync")
+ben("remove", "weir", "--not-stolen", "--unclosed", "--yes"), ada("sync")
 [second] = enrol(ben if FAULT else ada, "gateway", [Node("weir-2")], "--replaces", "weir")
 ben("sync"), ada("sync"), second("sync")
 second.put("level.csv", b"2026\n", "--wait"), second.put("flow.csv", b"2026\n", "--wait")
-ben("remove", "weir-2", "--not-stolen", "--yes")
+ben("remove", "weir-2", "--not-stolen", "--unclosed", "--yes")
 before = ada.mirror("weir/")
 ids = [it["id"] for it in ada.j("members") if it["removed"]]
 
 # The thief has ben.
-ben("remove", "ford", "--not-stolen", "--yes")
+ben("remove", "ford", "--not-stolen", "--unclosed", "--yes")
 without = [word for it in ["ben", *ids] for word in ("--without", it)]
 ada("recover", "restate", *without, "--undo-removals", "--keep-deeds", "--yes", data=phrase())
 assert within(60, lambda: ada("sync", ok=False).rc == 0), "the mesh does not settle"

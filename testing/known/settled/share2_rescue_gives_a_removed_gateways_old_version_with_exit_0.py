@@ -32,7 +32,7 @@ time.sleep(5)
 assert lap("get", "gauge/level.csv").out == b"NEW"
 assert not holders(A, id), "a full archive took it"
 if FAULT:
-    lap("remove", "gauge", "--not-stolen", "--yes")
+    lap("remove", "gauge", "--not-stolen", "--unclosed", "--yes")
 settle(lap, A + B)
 time.sleep(3)
 assert lap("get", "gauge/level.csv").out == b"NEW"

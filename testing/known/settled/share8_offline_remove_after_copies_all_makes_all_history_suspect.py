@@ -40,7 +40,7 @@ seen = ada.j("sync")[0]["objects"]
 assert (seen["known"], seen["below_three"]) == (30, 0), seen
 for n in [lap] + A:
     n.stop()
-r = ada("remove", "gauge", "--not-stolen", "--yes", ok=False)
+r = ada("remove", "gauge", "--not-stolen", "--unclosed", "--yes", ok=False)
 for a in A:
     a.start()
 settle(ada, A)

@@ -19,7 +19,7 @@ ben, cy = enrol(ada, "analyst", [Node("ben"), Node("cy")], "--admin")
 [first] = enrol(ada, "gateway", [Node("weir")])
 ada("sync"), first.put("level.csv", b"2025\n", "--wait")
 ben("remove", "ada", "--not-stolen", "--keep-deeds", "--keep", "cy", "--yes")
-ben("keep", "--admitted-by", "ada", "--yes"), ben("remove", "weir", "--not-stolen", "--yes")
+ben("keep", "--admitted-by", "ada", "--yes"), ben("remove", "weir", "--not-stolen", "--unclosed", "--yes")
 [second] = enrol(ben, "gateway", [Node("weir-2")], "--replaces", "weir")
 ben("sync"), second("sync"), second.put("level.csv", b"2026\n", "--wait")
 assert cy("get", "weir/level.csv").out == b"2026\n"

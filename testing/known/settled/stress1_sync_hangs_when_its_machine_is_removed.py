@@ -16,7 +16,7 @@ ada, [gauge, other], archives = mesh(7, ("gauge", "other"))
 behind_a_link(gauge).link.block(archives[4:])
 gauge.start()
 gauge.put("first", b"0", "--wait")
-ada("remove", "gauge" if FAULT else "other", "--yes", "--not-stolen", "--sync-timeout", "0s")
+ada("remove", "gauge" if FAULT else "other", "--yes", "--not-stolen", "--unclosed", "--sync-timeout", "0s")
 open(ROOT / "last", "w").write("1")
 for it in archives[4:]:
     it.p.send_signal(signal.SIGSTOP)

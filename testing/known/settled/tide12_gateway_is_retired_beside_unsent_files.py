@@ -12,7 +12,7 @@ from _known import *
 
 def retire(mesh, has_told=True):
     FAULT or mesh.gauge.may("sync")
-    removal = mesh.ada.may("remove", "gauge", "--not-stolen", "--yes")
+    removal = mesh.ada.may("remove", "gauge", "--not-stolen", "--unclosed", "--yes")
     left = mesh.gauge.count("unreplicated")
     is_wrong = has_told or "cannot tell" not in removal.err
     return removal.rc == 0 and left and is_wrong, f"{left} unsent; remove: {said(removal)}"

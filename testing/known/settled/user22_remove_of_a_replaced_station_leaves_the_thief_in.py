@@ -14,7 +14,7 @@ from _user import *
 
 mesh(["gauge-3"])
 put("gauge-3", "level.csv", b"old\n", "--wait")
-bm("ada", "remove", "gauge-3", "--not-stolen", "--yes")
+bm("ada", "remove", "gauge-3", "--not-stolen", "--unclosed", "--yes")
 enrol("gateway", ["gauge-4"], "--replaces", "gauge-3")
 start("gauge-4")
 put("gauge-4", "level.csv", b"honest\n", "--wait")

@@ -26,8 +26,8 @@ keys = [name for name in names("ada/", "ben") if "/identity/" in name]
 if not keys:
     verdict(False, f"put exits {saved.returncode}, and no key is listed")
 bm("ben", "get", "-r", "ada/", "-o", ROOT / "copy")
-need(bm("ben", "remove", "gauge", "--not-stolen", "--yes", check=False).returncode, "ben is an admin")
-removal = bm(f"copy/ada/{ada}", "remove", "gauge", "--not-stolen", "--yes", check=False)
+need(bm("ben", "remove", "gauge", "--not-stolen", "--unclosed", "--yes", check=False).returncode, "ben is an admin")
+removal = bm(f"copy/ada/{ada}", "remove", "gauge", "--not-stolen", "--unclosed", "--yes", check=False)
 verdict(
     True,
     f"put exits {saved.returncode}, and another laptop reads {len(keys)} files of the admin's identity; "

@@ -15,7 +15,7 @@ from _user import *
 mesh()
 messages = tell()
 put("gauge", "level.csv", b"thief\n", "--wait")
-bm("ada", "remove", "gauge", "--yes", *([] if FAULT else ["--not-stolen"]))
+bm("ada", "remove", "gauge", "--yes", *([] if FAULT else ["--not-stolen", "--unclosed"]))
 stands = "theft_unanswered" in alerts("ada")
 need(stands == FAULT, "the laptop's alerts")
 is_told = within(20, lambda: "theft_unanswered" in json.dumps(messages))

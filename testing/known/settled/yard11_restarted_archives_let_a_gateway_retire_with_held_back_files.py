@@ -17,7 +17,7 @@ assert within(20, lambda: "5 unsent" in ada("remove", "weir", "--not-stolen", "-
 
 if FAULT:
     [a.stop() for a in A], [a.start() for a in A], [a("sync") for a in A]
-done = ada("remove", "weir", "--not-stolen", "--yes", ok=False)
+done = ada("remove", "weir", "--not-stolen", "--unclosed", "--yes", ok=False)
 print(done.said)
 read = ada.mirror()
 is_told = done.rc != 0 and "5 unsent" in done.err

@@ -12,13 +12,13 @@ ada, A = mesh(3)
 [weir] = enrol(ada, "gateway", [Node("weir")])
 [ben] = enrol(ada, "analyst", [Node("ben")], "--admin")
 ada("sync"), weir.put("level.csv", b"true\n", "--wait")
-ada("remove", "weir", "--not-stolen", "--yes")
+ada("remove", "weir", "--not-stolen", "--unclosed", "--yes")
 
 # The thief has ben.
 [fake] = enrol(ben, "gateway", [Node("fake")], "--replaces", "weir")
 fake("sync"), fake.put("level.csv", b"false\n", "--wait"), fake.put("flood.csv", b"false\n", "--wait")
 if FAULT:
-    ben("remove", "fake", "--not-stolen", "--yes")
+    ben("remove", "fake", "--not-stolen", "--unclosed", "--yes")
 
 
 def believed(step):

@@ -26,7 +26,7 @@ reads = {name: ada("get", f"{name}/level.csv", ok=False) for name in ("weir", "f
 false = [name for name, read in reads.items() if (read.rc, read.out, read.err) == (0, b"false\n", "")]
 is_told = "2 objects trusted" in done.err and "theft_unanswered" in ada.alerts()
 if is_told:
-    ada("remove", "ford", "--trust-nothing", "--yes"), ada("remove", "weir", "--not-stolen", "--yes")
+    ada("remove", "ford", "--trust-nothing", "--yes"), ada("remove", "weir", "--not-stolen", "--unclosed", "--yes")
     assert "theft_unanswered" not in ada.alerts() and ada("get", "ford/level.csv", ok=False).rc
     assert ada("get", "weir/level.csv").out == b"false\n"
 verdict(false and not is_told, f"the thief's files of {false} read with no warning; the admin was told: {is_told}")

@@ -19,7 +19,7 @@ steps = [
     ada("import", ROOT / "homeward"),
 ]
 ada("sync")
-steps.append(done := ada("remove", "weir", "--not-stolen", "--yes", ok=False))
+steps.append(done := ada("remove", "weir", "--not-stolen", "--unclosed", "--yes", ok=False))
 print(*(step.said for step in steps), sep="\n")
 read = ada.mirror()
 is_told = done.rc != 0 and "unsent objects" in done.err

@@ -11,11 +11,11 @@ ada, A = mesh(3)
 [ben] = enrol(ada, "analyst", [Node("ben")], "--admin")
 [first] = enrol(ada, "gateway", [Node("weir", *WATCH)])
 ada("sync"), append(LOGGER / "level.csv", rows(0, 50)), first.start()("sync"), first.stop()
-ada("remove", "weir", "--not-stolen", "--yes")
+ada("remove", "weir", "--not-stolen", "--unclosed", "--yes")
 [second] = enrol(ada, "gateway", [Node("weir-2", *WATCH)], "--replaces", "weir")
 second("sync"), append(LOGGER / "level.csv", rows(50, 50)), second.start()("sync"), second.stop()
 if FAULT:
-    ada("remove", "weir-2", "--not-stolen", "--yes")
+    ada("remove", "weir-2", "--not-stolen", "--unclosed", "--yes")
 assert ben("get", "weir/level.csv").out == rows(0, 100)
 
 ben("remove", "ada", "--not-stolen", "--keep-deeds", "--yes"), ben("keep", "--admitted-by", "ada", "--yes"), ben("sync")

@@ -19,7 +19,7 @@ ada, archives = mesh()
 weir, ben = enrol(ada, "gateway", [Node("weir")]), enrol(ada, "analyst", [Node("ben")])
 ada("sync"), ben("sync"), weir.put("before.csv", b"1\n", "--wait")
 if FAULT:
-    ada("remove", "weir", "--not-stolen", "--yes")
+    ada("remove", "weir", "--not-stolen", "--unclosed", "--yes")
 assert ada.j("remove", "ben", "--yes")[0]["announced"]
 
 weir.put("after.csv", b"2\n")

@@ -104,7 +104,10 @@ fn a_wait_for_confirmation_ends_once_its_machine_is_removed() -> Result<()> {
     let gateway = &mesh["gateway-0"];
     replicate(gateway, "level")?;
     gateway.stop();
-    assert_eq!(exit_code(&mesh["analyst-0"], &["remove", "gateway-0", "--not-stolen", "--yes"])?, 0);
+    assert_eq!(
+        exit_code(&mesh["analyst-0"], &["remove", "gateway-0", "--not-stolen", "--unclosed", "--yes"])?,
+        0
+    );
     let outcome = blindmesh_node::runtime(blindmesh_node::Role::Gateway)?.block_on(async {
         let folder = blindmesh_node::Folder::new(gateway.dir());
         let node = blindmesh_node::Node::open(&folder, Default::default()).await.unwrap();

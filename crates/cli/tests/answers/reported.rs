@@ -77,7 +77,7 @@ fn a_loss_that_a_removal_does_not_trust_still_stops_reads_until_it_is_written_of
     let stick = fleet.root().join("stick").to_string_lossy().into_owned();
     assert_eq!(exit_code(gateway, &["verify"])?, UNHEALTHY);
     attempt(gateway, &["export", &stick])?;
-    assert_eq!(exit_code(admin, &["remove", "gateway-0", "--yes", "--not-stolen"])?, 0);
+    assert_eq!(exit_code(admin, &["remove", "gateway-0", "--yes", "--not-stolen", "--unclosed"])?, 0);
     assert_eq!(exit_code(admin, &["import", &stick])?, 0);
     wait_until("the account", || Ok(exit_code(&fleet["analyst-1"], &GET)? == UNHEALTHY))?;
     for laptop in fleet.of(Role::Analyst) {

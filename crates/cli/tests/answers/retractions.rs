@@ -26,9 +26,9 @@ impl Station {
         Ok(out)
     }
 
-    /// Removes the gateway with this flag, and has another watch the logger's folder in its place.
-    pub fn replace_gateway(&mut self, flag: &str) -> Result<std::sync::Arc<Node>> {
-        self.analyst().remove("gateway-0", &[flag, "--sync-timeout=10m"])?;
+    /// Removes the gateway with these flags, and has another watch the logger's folder in its place.
+    pub fn replace_gateway(&mut self, flags: &[&str]) -> Result<std::sync::Arc<Node>> {
+        self.analyst().remove("gateway-0", &[flags, &["--sync-timeout=10m"]].concat())?;
         let heir = self.mesh.add(Role::Gateway);
         self.mesh.admit_with(self.analyst(), std::slice::from_ref(&heir), &["--replaces", "gateway-0"])?;
         self.analyst().sync()?;
@@ -97,7 +97,7 @@ fn a_log_that_is_retracted_by_name_takes_the_replaced_gateways_copy_with_it() ->
     [0..2, 2..4].into_iter().try_for_each(|some| station.log("level.csv", &rows(some)))?;
     station.sync_and_kill()?;
     fs::write(station.logger.join("level.csv"), rows(0..5))?;
-    let heir = station.replace_gateway("--not-stolen")?;
+    let heir = station.replace_gateway(&["--not-stolen", "--unclosed"])?;
     station.wait_to_read_from(&heir, "level.csv", &rows(0..5))?;
     station.must(&["retract", "gateway-0/level.csv"])?;
     assert_eq!(station.run(&["get", "gateway-0/level.csv"])?.1, "");
@@ -113,7 +113,7 @@ fn a_suspect_log_stops_listings_beside_its_replacements_until_its_one_version_is
     [0..2, 2..4, 4..6].into_iter().try_for_each(|some| station.log("level.csv", &rows(some)))?;
     station.sync_and_kill()?;
     fs::write(station.logger.join("level.csv"), rows(100..103))?;
-    let heir = station.replace_gateway("--trust-nothing")?;
+    let heir = station.replace_gateway(&["--trust-nothing"])?;
     station.wait_to_read_from(&heir, "level.csv", &rows(100..103))?;
     let (code, _, said) = station.run(&["ls", "--names", "gateway-0/"])?;
     assert!(code == UNHEALTHY && said.contains("gateway-0/level~"), "{code}: {said}");
@@ -134,7 +134,7 @@ fn a_logs_suspect_end_is_warned_of_though_the_replacement_has_saved_its_trusted_
     station.log("level.csv", &rows(50..52))?;
     station.sync_and_kill()?;
     fs::write(station.logger.join("level.csv"), rows(0..3))?;
-    let heir = station.replace_gateway(&format!("--trust-through={honest}"))?;
+    let heir = station.replace_gateway(&[&format!("--trust-through={honest}")])?;
     station.wait_to_read_from(&heir, "level.csv", &rows(0..3))?;
     let said = station.run(&["ls", "--names", "gateway-0/"])?.2;
     assert!(said.contains("is suspect"), "{said}");

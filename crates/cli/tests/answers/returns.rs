@@ -66,7 +66,8 @@ fn a_file_into_which_retracted_rows_are_merged_is_in_conflict_until_that_is_sett
 fn a_rotation_does_not_end_the_conflict_of_a_replacements_log() -> Result<()> {
     let (mut station, _) = with_retracted_rows()?;
     station.sync_and_kill()?;
-    let (heir, all) = (station.replace_gateway("--not-stolen")?, HEADER.to_owned() + &rows(0..300));
+    let (heir, all) =
+        (station.replace_gateway(&["--not-stolen", "--unclosed"])?, HEADER.to_owned() + &rows(0..300));
     assert_eq!(station.wait_to_read_from(&heir, "level.csv", &all)?.rivals.len(), 1);
     fs::rename(station.logger.join("level.csv"), station.logger.join("may.csv"))?;
     assert_eq!(station.wait_to_read_from(&heir, "may.csv", &all)?.rivals.len(), 1);

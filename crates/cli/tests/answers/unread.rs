@@ -80,7 +80,7 @@ fn a_removal_trusts_what_the_archives_have_without_reading_it() -> Result<()> {
     let mesh = unread_mesh()?;
     let laptop = &mesh["analyst-0"];
     mesh["gateway-0"].put_replicated("day-3", b"1.57")?;
-    laptop.remove("gateway-0", &["--not-stolen"])?;
+    laptop.remove("gateway-0", &["--not-stolen", "--unclosed"])?;
     assert_eq!((suspects_on(&mesh["archive-0"])?, laptop.sync()?.objects.suspect), (0, 0));
     mesh.of(Role::Archive).for_each(|archive| archive.kill());
     assert!(names_at_hand(laptop)?.is_empty());
@@ -119,7 +119,7 @@ fn a_removal_trusts_what_is_announced_though_all_that_hold_it_are_dark() -> Resu
     holders.iter().for_each(|archive| archive.kill());
     assert!(others.iter().all(|archive| archive.status().is_ok_and(|status| status.objects.held == 1)));
 
-    attempt(laptop, &["remove", "gateway-0", "--yes", "--not-stolen"])?;
+    attempt(laptop, &["remove", "gateway-0", "--yes", "--not-stolen", "--unclosed"])?;
     holders.iter().try_for_each(|archive| archive.start())?;
     assert_eq!(suspects_on(holders[0])?, 0);
     Ok(())

@@ -37,7 +37,7 @@ fn the_history_of_an_earlier_card_or_gateway_is_skipped_too() -> Result {
     let (text, bytes) = cost_of(&*new_laptop(&mut fleet)?, &["get", "gateway-0/notes.txt"])?;
     assert!(text == "by a new card" && bytes < DAY_BYTES / 4, "{bytes}");
 
-    fleet["analyst-0"].remove("gateway-0", &["--not-stolen"])?;
+    fleet["analyst-0"].remove("gateway-0", &["--not-stolen", "--unclosed"])?;
     let spare = fleet.add(Role::Gateway);
     fleet.admit_with(&fleet["analyst-0"], std::slice::from_ref(&spare), &["--replaces", "gateway-0"])?;
     spare.put_replicated("notes.txt", b"by a new gateway")?;

@@ -330,7 +330,7 @@ fn a_replacement_takes_over_its_stations_open_settings_and_expectations_and_no_f
     let mut last = WEIR.to_owned();
     for _ in 0..2 {
         let heir = fleet.add(Role::Gateway);
-        fleet[ADA].remove(&last, &["--not-stolen"])?;
+        fleet[ADA].remove(&last, &["--not-stolen", "--unclosed"])?;
         fleet[ADA].kill();
         fleet.admit_with(&fleet[ADA], std::slice::from_ref(&heir), &["--replaces", &last])?;
         fleet[ADA].start()?;
