@@ -72,7 +72,10 @@ fn a_removed_gateways_data_is_rescued_without_the_records_that_no_member_would_t
     ["archive-0", "archive-1", "archive-2"].iter().try_for_each(|name| mesh[name].start())?;
     admin.remove("analyst-1", &["gateway-0", "--trust-nothing"])?;
 
-    let rescue = admin.command(["import", export(&mesh, "gateway-0")?.to_str().unwrap()]).output()?;
+    import(gateway, &export(&mesh, "analyst-0")?)?;
+    let file = mesh.root().join("rescue");
+    gateway.output(gateway.command(["export", "--offline", file.to_str().unwrap()]))?;
+    let rescue = admin.command(["import", file.to_str().unwrap()]).output()?;
     assert_eq!(serde_json::from_slice::<Value>(&rescue.stdout)?["delivered"], 1, "{rescue:?}");
     assert!(admin.members()?.iter().all(|it| it.name != unheard_of.name()));
     admin.output(admin.command(["vouch", "gateway-0"]))?;

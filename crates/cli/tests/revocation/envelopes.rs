@@ -62,10 +62,14 @@ fn with_a_generation_on_one_archive() -> Result<Mesh> {
     let mesh = Mesh::running(3, 5, 2)?;
     publish(&mesh["gateway-0"], "before")?;
     mesh.converge()?;
-    [Role::Gateway, Role::Analyst, Role::Archive]
-        .into_iter()
-        .flat_map(|it| mesh.of(it))
-        .for_each(|it| _ = it.stop());
+    mesh.of(Role::Gateway).chain(mesh.of(Role::Analyst)).for_each(|it| _ = it.stop());
+    mesh.partition(&[
+        "archive-0",
+        "analyst-0",
+        "gateway-0",
+        "gateway-1",
+        "archive-1 archive-2 archive-3 archive-4",
+    ]);
     mesh["analyst-0"].remove("gateway-2", &[OFFLINE])?;
     import(&mesh["archive-0"], &export(&mesh, "analyst-0")?)?;
     assert_eq!(out(&mesh["archive-0"])?, names("gateway-2"));
@@ -74,9 +78,7 @@ fn with_a_generation_on_one_archive() -> Result<Mesh> {
 
 /// The other laptop reads what a gateway writes once the archives have heard of the removal. It is off until then.
 fn assert_writes_open(mesh: &Mesh) -> Result<()> {
-    ["archive-1", "archive-2", "archive-3", "archive-4"]
-        .into_iter()
-        .try_for_each(|name| mesh[name].start())?;
+    mesh.network.heal();
     wait_until("the removal", || Ok(mesh["gateway-0"].sync().is_ok_and(|it| it.roster.removed == 1)))?;
     await_reads(&mesh["analyst-1"], [&publish(&mesh["gateway-0"], "after")?])
 }
@@ -102,6 +104,7 @@ fn they_go_in_a_gateways_file_to_an_archive_too() -> Result<()> {
 #[test]
 fn an_archive_that_is_wiped_forgets_a_generation_with_its_envelopes() -> Result<()> {
     let mesh = with_a_generation_on_one_archive()?;
+    mesh["archive-0"].stop();
     mesh["archive-0"].wipe()?;
     mesh["archive-0"].start()?;
     assert_writes_open(&mesh)

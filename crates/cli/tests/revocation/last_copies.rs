@@ -124,10 +124,10 @@ fn nor_while_only_it_has_a_generation_though_nothing_is_left_to_rewrap() -> Resu
     let mut mesh = Mesh::enrolled(2, 3, 2)?;
     let new = mesh.add(Role::Analyst);
     let (old, minter) = (&mesh["analyst-0"], &mesh["analyst-1"]);
-    mesh.admit_with(old, std::slice::from_ref(&new), &["--admin", OFFLINE])?;
     mesh.of(Role::Archive).try_for_each(|it| it.start())?;
-    minter.sync()?;
+    [old, minter].iter().try_for_each(|it| it.sync().map(drop))?;
     minter.remove("gateway-1", &["--trust-nothing"])?;
+    mesh.admit_with(old, std::slice::from_ref(&new), &["--admin", OFFLINE])?;
     mesh.await_roster_of("analyst-1", "archive-0 archive-1 archive-2")?;
     mesh["gateway-0"].sync()?;
     let written = publish(&mesh["gateway-0"], "level")?;

@@ -30,6 +30,8 @@ impl Keyless {
             None => Some(
                 "none has been made since the last removal, so older data is not being locked against it",
             ),
+            // The first is in the analysts' tickets, whether or not the founder has synced yet.
+            Some(_) if roster.generations().nth(1).is_none() => None,
             Some(current) if is_granted_to_an_analyst(roster, envelopes, current) => None,
             Some(_) => Some(
                 "gateways seal to one that has reached no laptop, so only the recovery phrase may open their new data",
