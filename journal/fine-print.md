@@ -90,7 +90,7 @@ ends when the gateway has synced, or has imported a courier's file, and then sav
 - **A database is copied whole on the card at each change,** within [an allowance](../docs/WATCHING.md#what-is-saved-and-when). One with a rollback journal is saved only if its logger pauses for as long as it takes to read it twice.
   If one is moved out of the folder while its last commits are only in its `-wal` file, it stays as its last snapshot.
 - In a folder of many thousands of files, each look takes up at most 512 that are new or have changed, and the next follows at once. A file that is saved and at rest costs about 130 bytes of memory.
-- Rows that are written and truncated away between two scans are never seen. Nor are the last rows of a file that leaves the folder while the gateway is off, or [does not have it open](../docs/WATCHING.md#when-a-file-is-moved).
+- Rows that are written and truncated away between two scans are seen only [if the kernel tells of them in time](../docs/KNOWN-LIMITS.md#watched-folders). Never seen are the last rows of a file that leaves the folder while the gateway is off, or [does not have it open](../docs/WATCHING.md#when-a-file-is-moved).
   Nor is a file that is renamed away and back between two, or since the
   image that a card was put back from: one that a scan finds just as the last did, with the same name, bytes and time, has not been written.
   If newer bytes have taken its name from another disk, they stay the latest until the file is next written, or `touch`ed.
@@ -265,7 +265,7 @@ The bug that is left here is [T19](bugs/T19-exceptions-to-the-25-syncs.md). See 
 - Sending the newest objects first costs processor time: a backlog that is planned before the link's rate is known goes in batches of 64 KiB.
   With 962 gateways on 8 cores, the p99 wait is about 1.6 times the first release's.
 - When a partition heals after a removal, every machine stores the roster again. Where hundreds share one disk, as in the lab, live writes wait up to a second.
-- While uploads are arriving at an archive, its fourth copies can fall 20 s behind, and its repairs begin after 6 s and not 1. While any archive says that it is crowded, those times are two minutes and 15 s. An object then has just three copies for that long. In a longer storm, further
+- While uploads are arriving at an archive, its fourth copies can fall 20 s behind, and its repairs begin after 6 s and not 1. While any archive says that it is crowded, those times are two minutes and 15 s. An object then has just three copies for that long, unless it is a small write, which [is sent on](bugs/find1-three-copies-on-neighbours-that-go-dark.md). In a longer storm, further
   copies then share its line with the first three. On a machine that is short of processors, an analyst's catalog can fall as far behind.
 - `ls` of many names takes three times as long as in the first release: 0.7 s for 50,000.
 - Four or more archives that are all refilling may send each other a few megabytes of padding.
@@ -292,7 +292,7 @@ These held at `0603049e1`.
 - Until a station's retraction is settled, a laptop's first read of any part of a text file there fetches all of it. A read of a long file fails, and says to read again, if a part of it is retracted meanwhile.
 - A follower looks for a file's other parts among 16,384 objects of each log, and unpacks a compressed log of up to 64 MiB. It prints equal rows of two plain logs that lie side by side for both, after up to 90 seconds, unless they have record or serial numbers.
 - `get -r` counts the files that repeat others' dated rows among each station's first 64 MiB.
-- `rows --follow` keeps no place between runs. For an age such as `7d`, `rows` takes a time with no zone for UTC. For a guest, it still takes column names from a retracted header.
+- `rows --follow` keeps no place between runs. If rows become suspect and another file brings them again, it knows only the last 4,096 of each station that it has printed or read. For an age such as `7d`, `rows` takes a time with no zone for UTC. For a guest, it still takes column names from a retracted header.
 - The Python reader unpacks a picture at 30 kB/s.
 
 **Watched folders and deltas**

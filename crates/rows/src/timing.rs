@@ -18,6 +18,9 @@ const PARTS: [&[&str]; 6] = [
     &["minute", "min", "mn", "mm"],
     &["second", "sec", "ss"],
 ];
+/// A column with such a word is a length of time, or says when something happened in a day.
+const OTHER_HOURS: [&str; 10] =
+    ["duration", "elapsed", "interval", "uptime", "runtime", "max", "peak", "gust", "sunrise", "sunset"];
 /// Two times that are no further apart may be one moment in two zones, or a day and a time in it.
 const NEAR_MICROS: u64 = 26 * 3_600_000_000;
 
@@ -88,7 +91,12 @@ impl Timing {
     pub fn of(header: &Header, rows: &[Cells], asked: TimeColumn) -> Self {
         let evidence = Evidence { header, rows };
         let mut readings = evidence.readings(asked);
-        let Some(best) = best_of(&readings) else {
+        // A calibration's date does not stand in for a time that is missing, or cannot be read.
+        let lacks_the_time = |it: &Reading| {
+            let is_passed_over = |at: usize| names_the_time(evidence.heading(at)) && !it.clock.uses(at);
+            it.rank == Rank::Unlikely && (0..header.headings.len()).any(is_passed_over)
+        };
+        let Some(best) = best_of(&readings).filter(|&it| !lacks_the_time(&readings[it])) else {
             let counters = (0..header.headings.len().max(1)).filter(|&at| evidence.may_count(at));
             return Self { spare: (counters.collect(), evidence.parts()), ..Self::default() };
         };
@@ -126,7 +134,7 @@ impl Timing {
                 !clock.uses(hours.column) && !cell.is_empty() && (hours.is_empty || OfDay::of(cell).is_some())
             }
             (None, _) => {
-                row.iter().any(|it| Time::of(it) != Time::None)
+                row.iter().any(|it| it.len() > 5 && Time::of(it) != Time::None)
                     || self.spare.0.iter().any(|&at| Count::readings(row.get(at)).next().is_some())
                     || self.spare.1.as_ref().is_some_and(|it| it.read(row).is_some())
             }
@@ -338,10 +346,10 @@ impl Evidence<'_> {
             let has_dates = || {
                 self.filled(at).any(|it| Time::of(it) != Time::None || Count::readings(it).next().is_some())
             };
-            let is_a_length = has_word(heading, &["duration", "elapsed", "interval", "uptime", "runtime"]);
+            let is_another = has_word(heading, &OTHER_HOURS);
             let claim = match is_read {
                 true if asked == TimeColumn::Named(Heading::at(&self.header.headings, at)) => 6,
-                _ if is_a_length => return None,
+                _ if is_another => return None,
                 true if is_named => 5,
                 true if is_beside && names_a_time(heading) => 4,
                 false if is_named && self.filled(at).next().is_none() => 4,

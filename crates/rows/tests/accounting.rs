@@ -34,6 +34,7 @@ fn a_row_that_begins_with_a_hash_is_no_comment() {
     let text = "time,a\n#2026-05-03,1\n2026-05-04,2\n# 2026-05-05,3\n# 2026-05-05 new battery\n";
     assert_eq!(read(text), ["header", "Commented", "2026-05-04T00:00:00 a=2", "Commented", "header"]);
     assert_eq!(rows("#2026-05-03,1\n"), ["Commented"]);
+    assert_eq!(rows("#0,Saved,2026-05-09\n1,2026-05-04,2\n"), ["2026-05-04T00:00:00 column1=1 column3=2"]);
 }
 
 #[test]
@@ -48,6 +49,14 @@ fn rows_above_a_second_header_are_rows() {
             assert_eq!(rows(format!("{earlier}{later}")).len(), count + 30);
         }
     }
+    assert_eq!(
+        rows(format!("site,ts,a\nweir,1777888800,1\n{later}"))[0],
+        "2026-05-04T10:00:00+00 site='weir' a=1"
+    );
+    assert_eq!(
+        rows(format!("site,time\nweir,2026-05-04 10:00\n{later}"))[0],
+        "2026-05-04T10:00:00 site='weir'"
+    );
 }
 
 #[test]
@@ -72,8 +81,25 @@ fn a_message_is_no_header_but_new_headings_are() {
     assert_eq!(after("stamp,a", "Time,synchronised", "3"), "NoTime a=3");
     assert_eq!(after("Time,a,b", "Time,synchronised", "3,4"), "NoTime a=3 b=4");
     assert_eq!(after("Time,a", "Time,c", "3"), "c=3 !NewNames");
-    assert_eq!(after("stamp,a", "Time,c,d", "3,4"), "c=3 d=4 !NewNames");
+    assert_eq!(after("stamp,a", "Time,c,d", "3,4"), "c=3 d=4");
     assert_eq!(after("stamp,a,b", "Time,b,a", "3,4"), "b=3 a=4");
+}
+
+#[test]
+fn a_later_header_may_have_a_preamble_but_no_row_is_a_part_of_it() {
+    let between = |lines: &str| rows(format!("time,a,b\n2026-05-04,1,2\n{lines}time,b,a\n2026-05-05,4,3\n"));
+    for (lines, told) in [
+        ("Log Data:\nRecord Count,3\n,Corrected\n", vec![]),
+        ("battery low\n2026-05-04 1\n", vec!["NoTime", "NoTime"]),
+        ("battery low\n,7,\n", vec!["NoTime", "undated a=7"]),
+        ("{\"a\":1}\n2026-05-04 11:00,5,6\n", vec!["NoTime", "2026-05-04T11:00:00 a=5 b=6"]),
+    ] {
+        assert_eq!(between(lines)[1..], [told, vec!["2026-05-05T00:00:00 b=4 a=3"]].concat(), "{lines}");
+    }
+    assert_eq!(
+        rows("Time zone,UTC\nTime,a\n2026-05-04,1\nlast words\n"),
+        ["2026-05-04T00:00:00 a=1", "NoTime"]
+    );
 }
 
 #[test]
@@ -85,7 +111,7 @@ fn a_line_of_units_is_neither_headings_nor_a_row() {
             "{units}"
         );
     }
-    assert_eq!(rows("when,a\nUTC,meters\n2026-05-04 10:00,1\n"), ["2026-05-04T10:00:00+00 a=1"]);
+    assert_eq!(rows("when,a,b\nUTC,meters,meters\n2026-05-04 10:00,1,\n"), ["2026-05-04T10:00:00+00 a=1"]);
     let toa5 = "TOA5,weir,CR1000,1234,OS32,a,5678,Sun\nTIMESTAMP,RECORD,a\nTS,RN,1\n,,Avg\n2026-05-04 10:00:00,0,0.4\n";
     assert_eq!(rows(toa5), ["2026-05-04T10:00:00 RECORD=0 a=0.4"]);
 }
@@ -102,6 +128,18 @@ fn a_preamble_with_no_headings_gives_none_but_its_channels() {
 }
 
 #[test]
+fn a_header_with_no_rows_yet_or_with_zeros_is_still_the_header() {
+    assert_eq!(rows("Serial_number:\n7\nOffset: 0.0 m\nDate,Time,LEVEL\n"), [""; 0]);
+    assert_eq!(rows("Site,Creek,Left\ntime,a,b\0\0\n2026-05-04,1,\n"), ["Zeros", "2026-05-04T00:00:00 a=1"]);
+}
+
+#[test]
+fn blanks_part_cells_that_have_decimal_commas_and_cannot_show_a_missing_one() {
+    let told = rows("Date & Time a b\n2026-05-04 10:00 1,5 2,5\n2026-05-04 11:00 2,6\n");
+    assert_eq!(told, ["2026-05-04T10:00:00 a=1.5 b=2.5", "2026-05-04T11:00:00 a=2.6 !Shifted"]);
+}
+
+#[test]
 fn arrays_of_several_lengths_all_come() {
     let told = rows("101,2026,4,2300,1.5\n124,2026,4,2400,1.4,1.9,3\n101,2026,5,100,1.6\n");
     assert!(told.len() == 3 && told.iter().all(|it| it.starts_with("undated column1=1")), "{told:?}");
@@ -111,6 +149,8 @@ fn arrays_of_several_lengths_all_come() {
 fn codes_keep_their_spelling_and_their_identity() {
     let told = rows("{\"a\":\"24E124\",\"b\":\"0010\",\"c\":\"1.10\",\"d\":1.10,\"e\":\"NaN\"}\n");
     assert_eq!(told, ["undated a='24E124' b='0010' c='1.10' d=1.1"]);
+    let all_quoted = rows("{\"ts\":1777888800,\"a\":\"1.50\",\"b\":\"0010\",\"c\":\"24E124\"}\n");
+    assert_eq!(all_quoted, ["2026-05-04T10:00:00+00 a=1.5 b='0010' c='24E124'"]);
     let told = rows("a,b,c\n0010,1e3,0010\n00A0,24E124,0020\n00E1,2E-1,ERR\n");
     assert_eq!(
         told,

@@ -10,13 +10,13 @@ use std::sync::Arc;
 use anyhow::{Context as _, Result};
 use blindmesh_frontends::watch::Compression;
 use blindmesh_node::{Arrived, Doubts, File, Given, ObjectId, Origin, ReadError, StationName, Step};
-use blindmesh_table::{Followed, LoggerFile, Mesh, Piece, Query, Repeats, Session, Version};
+use blindmesh_table::{Followed, Kinship, LoggerFile, Mesh, Piece, Query, Repeats, Session, Version};
 use futures_util::future::BoxFuture;
 use futures_util::{FutureExt, StreamExt};
 use rangemap::RangeSet;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::commands::logger_files::{describe, goes_on_from, is_no_text};
+use crate::commands::logger_files::{describe, goes_on_from, is_no_text, retracted_beside};
 use crate::selection::Selection;
 
 /// The node holds about twenty times this much of rows for one comparison.
@@ -155,15 +155,14 @@ async fn files_of(
     for start in selection.prefixes(reader).iter().filter(|it| station.may_hold(it)) {
         let start = if start.len() < prefix.len() { &prefix } else { start };
         let files = reader.every_file(start, |name| selection.has_name(name), &Doubts::default()).await?;
-        for file in files.despite_doubts().into_iter().map(|it| it.despite_doubts()) {
+        for file in files.despite_doubts().into_iter().map(|it| it.file.despite_doubts()) {
             if !is_no_text(&file.stat().name) && !file.stat().is_folder_marker() {
-                all.push(describe(file.stat().name.clone(), file.as_written().await?, false));
+                all.push(describe(&file, None).await?);
             }
         }
     }
-    let retracted = reader.retracted_files(&prefix).await?.into_iter();
-    all.extend(retracted.map(|it| describe(it.file.stat().name.clone(), it, true)));
-    all.retain(|it| !is_no_text(&it.0.name));
+    // Nobody who follows files has said that they belong together.
+    all.extend(retracted_beside(reader, &prefix, all.iter().collect(), |_| false).await?);
     Ok(all)
 }
 
@@ -228,19 +227,28 @@ impl Followed for Errands {
         Ok(holdings.into_iter().filter(|it| it.is_given).map(|it| it.bytes).collect())
     }
 
-    /// A compressed file is taken for a backup.
-    fn are_apart(&mut self, one: usize, other: usize) -> Result<bool> {
+    fn kinship(&mut self, one: usize, other: usize) -> Result<Kinship> {
         for place in [one, other] {
             if !self.origins.contains_key(&place) {
                 let (given, file) = (self.given.clone(), self.files[place].clone());
-                let is_plain = Compression::of(&file.stat().name).is_none();
                 let origin = self.run(async move { given.origin(&file).await })?;
-                self.origins.insert(place, origin.filter(|_| is_plain));
+                self.origins.insert(place, origin);
             }
         }
-        Ok(self.origins[&one]
-            .as_ref()
-            .zip(self.origins[&other].as_ref())
-            .is_some_and(|it| it.0.is_beside(it.1)))
+        let names = [one, other].map(|at| labelled(&self.files[at].stat().name));
+        let are_plain = names.iter().all(|it| Compression::of(it).is_none());
+        // As `level.csv.1.gz` is after `level.csv`.
+        let is_named_after_it = names[0].starts_with(&names[1]) || names[1].starts_with(&names[0]);
+        Ok(match (&self.origins[&one], &self.origins[&other]) {
+            (Some(one), Some(other)) if !one.is_beside(other) => Kinship::Tied,
+            (Some(one), Some(other)) if are_plain && one.has_grown == other.has_grown => Kinship::Apart,
+            (Some(_), Some(_)) if !is_named_after_it => Kinship::Unlike,
+            _ => Kinship::Tied,
+        })
     }
+}
+
+/// The name that a file had before it was put aside.
+pub fn labelled(name: &str) -> String {
+    blindmesh_seal::name_before_aside(name).map_or_else(|| name.to_owned(), |it| it.0)
 }
