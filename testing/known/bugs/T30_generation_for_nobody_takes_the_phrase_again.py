@@ -25,10 +25,10 @@ with Mesh() as mesh:
         if key.record(records, heads, [4, nobodys, number])[0] < current:
             break
         records.pop()
-    plant(tom, records)
+    # The thief's own laptop would supersede it if it ran the honest program, so the gateway brings it.
+    plant(gauge, records)
     digest = lambda node: node.status()["roster"]["digest"]
-    syncs_until(tom, lambda: all(digest(it) == digest(tom) for it in mesh.archives), "the generation does not spread")
-    syncs_until(gauge, lambda: digest(gauge) == digest(tom), "the gateway does not hear of it")
+    syncs_until(gauge, lambda: all(digest(it) == digest(gauge) for it in mesh.archives), "the generation does not spread")
     gauge.put("level", b"1.42")
 
     admin.call("remove", "tom", "--yes")

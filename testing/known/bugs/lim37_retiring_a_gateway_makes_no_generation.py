@@ -13,5 +13,5 @@ with Mesh() as mesh:
     gauge.call("close")
     generation = lambda: mesh.admin.status()["roster"]["generation"]
     before = generation()
-    mesh.admin.call("remove", "gauge", "--not-stolen" if FAULT else "--trust-nothing", "--yes")
+    mesh.admin.call("remove", "gauge", *(["--not-stolen", "--unclosed"] if FAULT else ["--trust-nothing"]), "--yes")
     verdict(generation() != before, f"the generation is still {before}")

@@ -46,7 +46,7 @@ with Mesh() as mesh:
     first, other = sorted(gateways, key=lambda it: it.name != name)
     other.start()
     if FAULT:
-        admin.call("remove", first.name, "--not-stolen", "--yes")
+        admin.call("remove", first.name, "--not-stolen", "--unclosed", "--yes")
     else:
         first.start()
 

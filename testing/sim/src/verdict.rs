@@ -123,6 +123,8 @@ impl World {
             "gateway_slow_archive" => {
                 alert.gateways.iter().all(|it| self.ledger.held_up.contains(it)) && !alert.gateways.is_empty()
             }
+            // Admins here make no envelopes.
+            "no_key" => true,
             _ => lost > 0 && is_alarm(alert),
         };
         let has_same_digest = status.objects.digest == expected.objects.digest;

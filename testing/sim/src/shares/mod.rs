@@ -83,7 +83,10 @@ impl World {
     }
 
     fn status_of(&mut self, machine: usize) -> Status {
-        self.call((machine, self.machines[machine].life), Engine::status)
+        let mut status = self.call((machine, self.machines[machine].life), Engine::status);
+        // That is true, since admins here make no envelopes.
+        status.alerts.retain(|alert| alert.code != "no_key");
+        status
     }
 
     /// Which of these archives hold each object, by a scan of their disks.
