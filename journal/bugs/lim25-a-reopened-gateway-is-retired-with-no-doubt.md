@@ -6,6 +6,11 @@
 
 **What it breaks.** B16.
 
-**A fix to try.** Refuse without `close` or `--force`. Take a retired gateway's backlog.
+**Cause.** The office has the gateway's signed word that it is closed. `--undo --offline` lets the card save before anybody has heard that the word is taken back, so the refusal of left14 does not apply.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Fixes to try.** None has been built.
+
+- Keep the card closed until a courier's file shows that the office has the newer word. That is safe, but the gateway saves nothing for a courier's round trip, and letters would have to carry alarms that have no fault.
+- Let archives take a retired gateway's backlog. That saves the file only if the gateway gets a link before its card is wiped.
+
+**Test.** `lim25` in `testing/known/bugs`, which is expected to fail.

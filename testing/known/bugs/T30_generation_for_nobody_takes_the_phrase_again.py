@@ -28,7 +28,7 @@ with Mesh() as mesh:
     # The thief's own laptop would supersede it if it ran the honest program, so the gateway brings it.
     plant(gauge, records)
     digest = lambda node: node.status()["roster"]["digest"]
-    syncs_until(gauge, lambda: all(digest(it) == digest(gauge) for it in mesh.archives), "the generation does not spread")
+    syncs_until(gauge, lambda: all(digest(it) == digest(gauge) for it in mesh.archives), "it does not spread")
     gauge.put("level", b"1.42")
 
     admin.call("remove", "tom", "--yes")
