@@ -12,8 +12,12 @@ It has the symptom of lens4 and lens9, but takes no retraction, librarian or `--
 
 **Cause.** `replace_held` (`crates/frontends/src/watch/round.rs:170`) first replaces the held objects in the outbox, and only then commits the cursors.
 After a crash between the two, `check_at_start` (`crates/frontends/src/watch/losses.rs:76`) takes the cursor to be ahead of its outbox, and starts the file over.
-The whole log then takes the old file's place in the listing. `earlier_versions` (`crates/table/src/input.rs`) matches only by a file's key and by a part that ended at the old size, so it finds no earlier version.
+The whole log then takes the old parts' place in the listing, under the same key. The follower knew a file only by a part that ended at the old size, so it found no earlier version.
 `Session::news` (`crates/table/src/session.rs:196`) therefore takes every row for new. The causes come from reading the code.
 
-**A fix to try.** Have the follower recognise a file that begins with all the bytes of one that it has had, whatever its key. That covers every other reason for saving a log afresh.
-Also note the gathering durably in the cursors before the outbox is replaced, so that a start can finish it and need not send the log again.
+**Fix.** If no part ends there, the reader finds the earlier version's last part in the catalog, and asks whether the marks lead from it to the file's end. The cache and a Parquet folder go by the same answer.
+The gateway still saves the log again, which costs only radio.
+
+**Cost.** None.
+
+**Test.** `testing/known/settled/ford11_follower_repeats_a_log_after_its_gateway_is_killed.py`. Its log now has 5,500 rows, since the last 4,096 are remembered anyway.

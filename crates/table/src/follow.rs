@@ -75,12 +75,12 @@ impl Follower {
         let mut is_listed = vec![false; versions.len()];
         related.iter().flatten().for_each(|&at| is_listed[at] = true);
         let may_be_its_start = |&(place, at): &(usize, usize)| {
-            !is_listed[at] && !files[place].is_retracted && files[place].version.size <= versions[at].size
+            !is_listed[at] && !files[place].is_retracted && files[place].version.size < versions[at].size
         };
         let (longer, mut unsure) =
             (Vec::from_iter(with_one_key(files, &versions).filter(may_be_its_start)), BTreeSet::new());
         let asked = Vec::from_iter(longer.iter().map(|&(place, at)| (place, versions[at].clone())));
-        for ((place, at), leads_to_it) in longer.into_iter().zip(mesh.lead_to(&asked)?) {
+        for ((place, at), leads_to_it) in longer.into_iter().zip(mesh.go_on_from(&asked)?) {
             if leads_to_it {
                 // What the file's own entry says of its rows is newer.
                 related[place].insert(0, at);

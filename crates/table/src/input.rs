@@ -95,14 +95,9 @@ pub enum Piece<'a> {
 
 /// Where the bytes of a [`Listing`] are. A file is known by its place in that.
 pub trait Mesh {
-    /// Whether each of these files begins with all of an earlier version.
+    /// Whether each of these files begins with all of an earlier version or, if that is longer, is its start. False if
+    /// that cannot be told.
     fn go_on_from(&mut self, asked: &[(usize, Version)]) -> Result<Vec<bool>>;
-
-    /// Whether each of these files is the start of a longer version, whose end is now retracted or suspect. False if that
-    /// cannot be told.
-    fn lead_to(&mut self, asked: &[(usize, Version)]) -> Result<Vec<bool>> {
-        Ok(vec![false; asked.len()])
-    }
 
     /// Hands over these ranges of these files in order, with an end after each file.
     fn read(&mut self, wanted: &[(usize, Vec<Range<u64>>)], take: &mut dyn FnMut(Piece)) -> Result<()>;

@@ -44,13 +44,11 @@ fn as_written(name: String, Written { file, cuts, gaps }: Written) -> (LoggerFil
     (LoggerFile { name, version, time_ns: stat.time_ns, gaps, cuts, outside, ..LoggerFile::default() }, file)
 }
 
-/// Whether a file begins with all of an earlier version.
-pub async fn goes_on_from(file: &File, earlier: &Version) -> Result<bool, ReadError> {
-    file.has_ended_at(earlier.size, |it, _| hex::encode(it) == earlier.fingerprint).await
-}
-
-/// The other way round.
-#[cfg(feature = "full")]
-pub async fn leads_to(file: &File, longer: Version) -> Result<bool, ReadError> {
-    file.leads_to(longer.size, move |it| hex::encode(it) == longer.fingerprint).await
+/// See [`blindmesh_table::Mesh::go_on_from`].
+pub async fn goes_on_from(file: &File, other: &Version) -> Result<bool, ReadError> {
+    let (size, fingerprint) = (other.size, other.fingerprint.clone());
+    if size <= file.stat().size && file.has_ended_at(size, |it, _| hex::encode(it) == fingerprint).await? {
+        return Ok(true);
+    }
+    file.is_in_line_with(size, move |it| hex::encode(it) == fingerprint).await
 }

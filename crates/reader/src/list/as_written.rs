@@ -41,9 +41,9 @@ struct Source {
 }
 
 impl File {
-    /// Whether it is the start of a longer version, which has this size and a fingerprint that is wanted, even if the
-    /// rest of that is hidden.
-    pub async fn leads_to(
+    /// Whether it begins with all of another version, or that with all of it. The other has this size and a fingerprint that
+    /// is wanted. It may be hidden, or its gateway may have saved the same bytes again in other parts.
+    pub async fn is_in_line_with(
         &self,
         size: u64,
         is_wanted: impl Fn(&Fingerprint) -> bool + Send + Sync + 'static,
@@ -57,7 +57,11 @@ impl File {
                 });
                 end.is_none()
             })?;
-            end.map_or(Ok(false), |end| Parts::new(end, snapshot, visibility).descends_from(&last))
+            let Some(end) = end else { return Ok(false) };
+            let mut ends = [end, Object::clone(&last)];
+            ends.sort_by_key(Object::part_end);
+            let [shorter, longer] = ends;
+            Parts::new(longer, snapshot, visibility).descends_from(&shorter)
         });
         found.await
     }

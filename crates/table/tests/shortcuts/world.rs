@@ -276,20 +276,12 @@ impl Link {
         self.questions_left = self.questions_left.map(|it| it - 1);
         Ok(())
     }
-
-    fn are_of_one_history(&mut self, asked: &[(usize, Version)]) -> Result<Vec<bool>> {
-        self.ask()?;
-        Ok(asked.iter().map(|(at, it)| fingerprint(&self.texts[*at], it.size) == it.fingerprint).collect())
-    }
 }
 
 impl Mesh for Link {
     fn go_on_from(&mut self, asked: &[(usize, Version)]) -> Result<Vec<bool>> {
-        self.are_of_one_history(asked)
-    }
-
-    fn lead_to(&mut self, asked: &[(usize, Version)]) -> Result<Vec<bool>> {
-        self.are_of_one_history(asked)
+        self.ask()?;
+        Ok(asked.iter().map(|(at, it)| fingerprint(&self.texts[*at], it.size) == it.fingerprint).collect())
     }
 
     fn read(&mut self, wanted: &[(usize, Vec<Range<u64>>)], take: &mut dyn FnMut(Piece)) -> Result<()> {

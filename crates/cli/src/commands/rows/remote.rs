@@ -47,30 +47,18 @@ impl Remote {
     pub fn ask(&mut self, ask: &Ask) -> Result<()> {
         self.asks.message(ask).and_then(|()| self.asks.flush()).map_err(cut)
     }
+}
 
-    fn compare(
-        &mut self,
-        asked: &[(usize, Version)],
-        how: fn(Vec<(usize, Version)>) -> Ask,
-    ) -> Result<Vec<bool>> {
+impl Mesh for Remote {
+    fn go_on_from(&mut self, asked: &[(usize, Version)]) -> Result<Vec<bool>> {
         let mut all = Vec::new();
         for page in asked.chunks(PAGE_FILES) {
-            self.ask(&how(page.to_vec()))?;
+            self.ask(&Ask::GoOn(page.to_vec()))?;
             let Reply::GoOn(answers) = self.replies.expect()? else { break };
             all.extend(answers);
         }
         ensure!(all.len() == asked.len(), "the node answered what was not asked");
         Ok(all)
-    }
-}
-
-impl Mesh for Remote {
-    fn go_on_from(&mut self, asked: &[(usize, Version)]) -> Result<Vec<bool>> {
-        self.compare(asked, Ask::GoOn)
-    }
-
-    fn lead_to(&mut self, asked: &[(usize, Version)]) -> Result<Vec<bool>> {
-        self.compare(asked, Ask::LeadTo)
     }
 
     fn read(&mut self, wanted: &[(usize, Vec<Range<u64>>)], take: &mut dyn FnMut(Piece)) -> Result<()> {

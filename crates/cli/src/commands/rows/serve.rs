@@ -12,7 +12,7 @@ use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use crate::commands::get::wait_for_news;
-use crate::commands::logger_files::{describe, goes_on_from, is_no_text, leads_to, retracted_beside};
+use crate::commands::logger_files::{describe, goes_on_from, is_no_text, retracted_beside};
 use crate::local::{Call, Caller, Output};
 use crate::output::count;
 use crate::selection::Selection;
@@ -51,8 +51,6 @@ pub enum Reply {
 #[derive(Serialize, Deserialize)]
 pub enum Ask {
     GoOn(Vec<(usize, Version)>),
-    /// It has the same reply.
-    LeadTo(Vec<(usize, Version)>),
     /// A stream of bytes follows for each file. One can fail, and the rest go on.
     Read(Vec<(usize, Vec<Range<u64>>)>),
     /// A follower is then sent the next listing.
@@ -220,13 +218,6 @@ impl Found {
                     let mut answers = Vec::new();
                     for (place, earlier) in asked {
                         answers.push(goes_on_from(&file(place)?, &earlier).await?);
-                    }
-                    output.message(&Reply::GoOn(answers)).await?;
-                }
-                Some(Ask::LeadTo(asked)) => {
-                    let mut answers = Vec::new();
-                    for (place, longer) in asked {
-                        answers.push(leads_to(&file(place)?, longer).await?);
                     }
                     output.message(&Reply::GoOn(answers)).await?;
                 }

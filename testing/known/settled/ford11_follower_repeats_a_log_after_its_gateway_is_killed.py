@@ -49,7 +49,8 @@ with Mesh() as mesh:
         return [row["record"] for row in json_lines(printed.read_bytes())]
 
     log.write_text("time,record,level\n")
-    write(range(500))
+    # That is more rows than a follower remembers.
+    write(range(-5000, 500))
     gauge.env = preload(mesh, SLOW_CARD)
     gauge.start(*flags)
     gauge.env = {}
@@ -79,4 +80,4 @@ with Mesh() as mesh:
     follower.kill()
     twice = [number for number, count in Counter(records()).items() if count > 1]
     warnings = (mesh.root / "warnings").read_text()
-    verdict(not twice, f"{len(twice)} rows of 505 were printed twice. The warnings are {warnings!r}", is_race=FAULT)
+    verdict(not twice, f"{len(twice)} rows were printed twice. The warnings are {warnings!r}", is_race=FAULT)
