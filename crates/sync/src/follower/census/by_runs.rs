@@ -11,6 +11,7 @@ use blindmesh_seal::{LOSS_LOG, MachineId};
 use blindmesh_store::{Band, Layers, Run, Shelf};
 use rangemap::{RangeMap, RangeSet};
 
+use super::twins::take_off_the_safest;
 use super::{Snapshot, Stretch};
 use crate::follower::Claimant;
 use crate::follower::need::depths;
@@ -182,15 +183,16 @@ impl Snapshot<'_> {
         self.stretches_of(producer, &self.known(producer).without(&listed), repeated)
     }
 
-    fn stretches_of(&self, producer: MachineId, objects: &Layers, mut repeated: u64) -> Vec<Stretch> {
+    fn stretches_of(&self, producer: MachineId, objects: &Layers, repeated: u64) -> Vec<Stretch> {
         let stretch = |(positions, copies): (Range<u64>, usize)| {
-            // Taken off a scarce stretch, a twin could hide a loss.
-            let twins = if copies >= COPIES { repeated.min(objects_at(&positions)) } else { 0 };
-            repeated -= twins;
             let accounts = positions.end - positions.start - objects_at(&positions);
-            Stretch { positions, copies, is_listed: false, twins: twins + accounts }
+            Stretch { positions, copies, is_listed: false, twins: accounts }
         };
-        self.copies_of(producer, objects, |_| true).into_iter().map(stretch).collect()
+        let mut stretches =
+            Vec::from_iter(self.copies_of(producer, objects, |_| true).into_iter().map(stretch));
+        // They are live archives' word, so they take nothing off what no live archive has.
+        take_off_the_safest(stretches.iter_mut().filter(|it| it.copies > 0), repeated);
+        stretches
     }
 
     /// What [`resting_on`](Self::resting_on) gives for one producer.
@@ -245,7 +247,8 @@ impl Snapshot<'_> {
     }
 
     /// How many of the objects that are known and not listed lie behind these tips, and how many do not.
-    /// It goes by their positions. The second side of a fork is trusted only if every run there ends in such a tip.
+    /// It goes by their positions. The second side of a fork is trusted if an archive has two runs there that end in such tips,
+    /// or if every run there does. Whoever has only a piece of the log has a run that ends elsewhere.
     pub fn split_unlisted(&self, producer: MachineId, tips: &[Tip]) -> (u64, u64) {
         let mut known = self.known(producer);
         known.extend(Layers::flat(&self.last_runs(producer)).bands());
@@ -255,8 +258,13 @@ impl Snapshot<'_> {
         let untrusted =
             self.claims.believed_runs(producer).filter(|run| tips.iter().all(|tip| tip.id != run.tip));
         let untrusted = RangeSet::from_iter(untrusted.map(Run::positions));
-        let mut suspect = Layers::default();
-        for band in unlisted.bands() {
+        let (mut suspect, mut shown) = (Layers::default(), Layers::default());
+        for (_, holder) in self.claims.claimers_of(producer).filter(|(_, it)| !it.is_discounted) {
+            let runs = holder.list.runs(producer).iter().copied();
+            let trusted = Vec::from_iter(runs.filter(|run| tips.iter().any(|tip| tip.id == run.tip)));
+            shown.extend(Layers::at_most(&trusted).bands().filter(|band| band.layer() > 0));
+        }
+        for band in unlisted.without(&shown).bands() {
             if band.layer() > 0 && untrusted.overlaps(&band.positions()) {
                 suspect.extend([band]);
             } else {
