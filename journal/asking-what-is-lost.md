@@ -1,6 +1,6 @@
 # Asking what is lost
 
-Status: current
+Status: replaced in part by [proving confirmed and lost](proving-confirmed-and-lost.md), for the rule and for what ends a loss
 
 ## The problem
 
@@ -65,6 +65,5 @@ The radio's bytes with 30 archives, as the median of nine runs:
 
 ## What stays
 
-- A write whose pledger is dark is not sent again until that archive is back or removed, even if it will come back empty.
 - If no read can be certain, and something is missing, `sync` exits with 3 and says that it cannot tell.
 - A courier brings the proof, so watched files are saved again. It does not carry the copy of a file that was `put`.

@@ -12,4 +12,6 @@ The gateway's side cannot refuse either: *replicated* means three durable copies
 
 So it is a limit. What promises that readers have a write is *confirmed*, and `sync` and `put --wait` wait for that.
 
+**What was done since.** The gateway no longer treats such a write as safe. Its copy [outlasts the disk budget](../proving-confirmed-and-lost.md#which-copies-may-go) until it is confirmed.
+
 **Test.** Its script in `testing/known/settled` checks that nothing is confirmed in the split, and that the read is right after it.

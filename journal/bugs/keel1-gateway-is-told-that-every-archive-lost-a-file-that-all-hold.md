@@ -1,15 +1,13 @@
-# keel1: gateway is told that every archive lost a file that all hold
+# keel1: three archives signed that a file which all of them held was lost
 
 **Who found it.** The model tester `keel`, on the unchanged programs of `2e17df333`.
 
-**How it showed.** Three healthy archives, which all hold a file, sign that it is lost. The gateway raises `below_three`. `sync` exits 3 with "every archive has lost some data", and advises `write-off`.
+**How it showed.** A machine was removed while a large file waited, a second file overtook it, and the link dropped between their arrivals. `sync` said that every archive had lost data, and the gateway raised `below_three`.
 
-**What it takes.** A machine is removed while a large file waits. A second is saved while the first is leaving. The link drops once between their arrivals.
+**Cause.** A range that jumps ahead begins with the foretold id of the batch before it. That id lay in the same field as the id of a batch that has landed. When the backlog ended, it became the front of the log, and the question named it as the tip. The removal had given the real batch another id, so no archive had that tip.
 
-**What it breaks.** P4, P20, Q123, Q128.
+**Fix.** A foretold id has its own type, `Foretold`, which gives its id only for the next batch to name. A range that finishes hands its real last batch to the next.
 
-**Cause, from reading that commit.** crates/sync/src/publisher/asking.rs:156 names `front.prev` as the tip. After a jump (flights.rs:555) that is a foretold id. `is_supplanted` (crates/sync/src/losses/rule.rs:36) then counts the position as missing.
+**Cost.** None. The file of ranges is as it was: an id there is foretold if the range before ends at the same place.
 
-**A fix to try.** Name only the id of a batch that has really landed, or no tip.
-
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Test.** Its settled script, and `a_question_names_no_batch_that_was_only_foretold` in `crates/sync/src/publisher/tests/proofs.rs`.

@@ -1,15 +1,13 @@
-# keel2: nothing is confirmed again after a kill at the end of a backlog
+# keel2: nothing was confirmed again after a kill at the end of a backlog
 
 **Who found it.** The model tester `keel`, on the unchanged programs of `2e17df333`.
 
-**How it showed.** Every later `sync` and `put --wait` waits 45 s, and exits 3 with "too few archives are in reach to announce it". All archives are up, and the data reads. There is no alert. A restart and `write-off` do not help.
+**How it showed.** Every later `sync` and `put --wait` waited for 45 s and exited with 3, though all archives had the data.
 
-**What it takes.** A gateway is killed just as the last batch of a backlog lands. The backlog is a new gateway's first, or one that waited through a removal.
+**Cause.** A start works out the runs that it had not saved. It took the base that one run named for the tip of the run before, and so joined the two. That base was a foretold id which no batch ever had, so no archive could prove the run.
 
-**What it breaks.** B14, P3, P4, P26, P98.
+**Fix.** Only a batch that has landed is taken for a tip, and a run keeps the base that its first batch names (`publisher/owed/chains.rs`). Each start also splits any owed run where the store's batches show that it is no chain, so a gateway that is stuck recovers by being upgraded. If its copies have gone, the first `sync` still fails. The next asks the archives to sign for those positions, which ends it.
 
-**Cause, from reading that commit.** A start works out the owed runs that it had not saved (crates/sync/src/publisher/owed.rs:77). `runs_at` (owed.rs:371) takes a run's base from the tip at that position, and not from the batch's own `prev`.
+**Cost.** One more write of the record when a backlog ends behind newer objects.
 
-**A fix to try.** Take bases from the stored batches, and never join two runs without that proof. Split an owed run that cannot be proved, so that stuck gateways recover.
-
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Test.** Its settled script, and `a_start_joins_no_runs_by_a_foretold_id_whichever_record_it_finds` in `crates/sync/src/publisher/tests/proofs.rs`, which also starts from a stuck record. The recovery with no copies has no test of its own.

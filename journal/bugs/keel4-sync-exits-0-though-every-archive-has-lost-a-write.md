@@ -1,15 +1,13 @@
-# keel4: sync exits 0 though every archive has lost a write
+# keel4: `sync` exited with 0 though every archive had lost a write
 
 **Who found it.** The model tester `keel`, on the unchanged programs of `2e17df333`.
 
-**How it showed.** Every archive has lost a write, and the gateway has asked about it. `sync` exits 0, and the gateway has no alert.
+**How it showed.** A gateway with a `--disk-budget` had dropped its copy of a picture, and the picture's file then vanished on every archive. The gateway held the proof, and said nothing.
 
-**What it takes.** The gateway has `--disk-budget`, and has dropped its copy.
+**Cause.** A loss that the archives know of was counted only while the gateway had a copy, on the ground that they tell of it themselves. But only the station can put the file again.
 
-**What it breaks.** Q123.
+**Fix.** Every loss counts until it is back, is written off on the gateway, or has its positions retracted by an admin.
 
-**Cause, from reading that commit.** `untold_losses` (crates/sync/src/publisher/asking.rs:277) counts an announced loss only if a copy is held.
+**Cost.** After such a loss `sync` exits with 3 until a `write-off`, even if the watcher has saved the file again. Two settled scripts took the exit 0 for granted, and now accept that one message.
 
-**A fix to try.** Count it until it is written off, or correct docs/INTERFACE.md.
-
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Test.** Its settled script, and `blindmesh-sim --losses`.

@@ -1,15 +1,13 @@
-# keel6: write that has moved to three dark archives is proved lost
+# keel6: a write that had moved to three dark archives was proved lost
 
 **Who found it.** The model tester `keel`, on the unchanged programs of `2e17df333`.
 
-**How it showed.** A write that three dark archives hold is proved lost. `sync` says so, and the archives raise `keys_lost`.
+**How it showed.** With shares, stand-ins signed for a write, the keepers fetched it, and the stand-ins then got new disks. With the keepers dark, `sync` said that every archive had lost data, and the archives raised `keys_lost`.
 
-**What it takes.** With shares, stand-ins sign for a log's first write. The keepers fetch it. The stand-ins get new disks, one at a time. Then the keepers are dark, and the others restart.
+**Cause.** An announced write was protected only while one of its pledgers was unheard. But copies move, and pledges do not.
 
-**What it breaks.** Q123, Q129.
+**Fix.** A write is lost only when every member has said that it lacks it. This one is now unfound: `sync` exits with 3, and names the dark archives. See [proving confirmed and lost](../proving-confirmed-and-lost.md).
 
-**Cause, from reading that commit.** crates/sync/src/losses/rule.rs:72 protects an announced write only while one of its pledgers is unheard. With shares the copies move, and the pledge is not renewed.
+**Cost.** A loss beside a dark archive is not called one until that is back or removed. It is still an alert, and is still sent again.
 
-**A fix to try.** Also wait for the producer's unheard keepers, or pledge a run again when its pledgers no longer hold it.
-
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Test.** Its settled script.

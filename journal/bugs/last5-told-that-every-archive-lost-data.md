@@ -1,15 +1,13 @@
 # last5: a gateway was told that every archive had lost its data
 
-**Who found it.** The recorded check, at the brief's size, with a release build of `71aec974`:
+**Who found it.** The recorded check, with 416 gateways and a third of 30 archives dark, at `71aec974`. That record was lost. The model testers `tally` and `keel` each found a cause that fits it (`tally1`, `keel3`), and [keel1](keel1-gateway-is-told-that-every-archive-lost-a-file-that-all-hold.md) fits too.
 
-```sh
-python3 -m testing.recorded --packets --gateways 416 --archives 30 --laptops 8 --dark --seconds 60 72113 record.jsonl
-```
+**How it showed.** Three archives signed for a write while they were cut off. One lost its disk, and two were dark. `sync` said that every archive had lost data, and advised `write-off`. The gateway's copy was taken with no keys, the archives raised `keys_lost`, and reads of the station's older files were refused.
 
-**What happened.** While the mesh was healing, `sync` on the gateway `bucket` exited with 3, and said that every archive had lost some of its data. That message advises saving the data again, and then `write-off`.
-Only two archives lose their disks in that recording, and a third of the archives had been dark. So either the claim was false, or a write had fewer sound copies than its receipts said. **We do not know which.**
+**Cause.** An unannounced write was called lost once fewer than three archives were unheard. That shows that one signer has lost it, and not that all have.
 
-**What is known.** The record was lost with its machine, and the run was stopped by our time limit before its last checks. The judge found no other breach about that gateway in what had been recorded.
-A second run of the seed, with no LTO and on a busy machine, did not show it in its first 320 s. That run was stopped while its mesh was still healing.
+**Fix.** It is lost only when nobody is unheard, and until then it is unfound ([proving confirmed and lost](../proving-confirmed-and-lost.md)). An archive tells of lost keys only while every member is live, so a copy with no keys stops no read that a dark archive could answer.
 
-**Where to begin.** `Confirmed::has_untold_loss` gives the message, and [the question to the archives](../asking-what-is-lost.md) decides it. Darkness alone must never lead to it.
+**Cost.** As for [keel6](keel6-write-that-has-moved-to-three-dark-archives-is-proved-lost.md). The recorded check was not played again at that size.
+
+**Test.** The settled scripts `tally1` and `keel3`, and `blindmesh-sim --losses --proofs`.

@@ -1,11 +1,15 @@
-# lim7: a lost write is not sent again
+# lim7: a lost write was not sent again by courier, nor while a pledger was dark
 
-**Who found it.** A model, in a review of the limits, the journal and the tests of `2e17df333`. The review went by reading.
+**Who found it.** A model that read the recorded limits.
 
-**How it shows.** A lost write is not sent again by courier, nor while an archive that pledged it is dark. It takes an ordinary fault.
+**How it showed.** Two of a write's three holders lost their disks and the third stayed dark. The gateway never sent its copy again.
 
-**What it breaks.** P6 P19.
+**Cause.** One unheard pledger protected a write for as long as it was a member.
 
-**A fix to try.** Export the copy. Resend after a day's darkness.
+**Fix.** A write is unfound, and is sent again, as soon as a pledger in reach lacks it, or its holders have been dark for a day.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**What stays.** An export still does not carry the copy of a file that was `put`. Watched files are saved again, and so do travel.
+
+**Cost.** A station whose holders are all dark for over a day sends what it has again.
+
+**Test.** `blindmesh-sim --losses --proofs` wipes two holders beside a dark one. The day has no test.

@@ -1,11 +1,15 @@
-# lim8: a courier's old receipts delete the last copies
+# lim8: a courier's old receipts had a gateway drop its last copies
 
-**Who found it.** A model, in a review of the limits, the journal and the tests of `2e17df333`. The review went by reading.
+**Who found it.** A model that read the recorded limits.
 
-**How it shows.** A courier's receipts that left the office before the archives lost the data make the gateway delete its last copies. It takes an ordinary fault.
+**How it showed.** Receipts left the office, the archives were put back from backups, and the gateway then let its copies go.
 
-**What it breaks.** B16 P66.
+**Cause.** A courier's word is as old as the trip, and was taken as a link's is.
 
-**A fix to try.** Keep copies for one more trip, room permitting.
+**Fix.** What a courier has confirmed stays in the gateway's store whatever the budget, until the archives have signed for it again in answer to a later question. That is one more trip. Only a card that runs short drops it sooner.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**What stays.** `watch-delete` still deletes the logger's file on the first word, and the copy that is left opens only with the recovery phrase. No number of trips closes the gap, since the last word is always as old as the last trip.
+
+**Cost.** One trip's data beyond the budget, and a round of signatures for each gateway at each trip.
+
+**Test.** `a_copy_outlasts_its_budget_until_it_is_confirmed_and_by_courier_until_the_next_word` in `crates/sync/src/publisher/tests/proofs.rs`.

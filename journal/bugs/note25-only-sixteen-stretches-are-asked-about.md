@@ -1,11 +1,13 @@
-# note25: only sixteen stretches are asked about
+# note25: only sixteen announced stretches of each log were asked about
 
-**Who found it.** A model, in a review of the limits, the journal and the tests of `2e17df333`. The review went by reading.
+**Who found it.** A model that read the recorded limits.
 
-**How it shows.** A producer asks about only the last 16 announced stretches of each log, so older losses pass unseen. It takes a rare history.
+**How it showed.** Each hole in a log begins another stretch. Beyond sixteen, the oldest were forgotten, so their loss passed unseen.
 
-**What it breaks.** P19 P40.
+**Cause.** The record dropped them to keep the question short.
 
-**A fix to try.** Page through them.
+**Fix.** It keeps them all. A question names the latest eleven, and ten of the others, which are drawn at random. What an earlier release has forgotten stays so.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** The record grows by about 20 bytes for each hole.
+
+**Test.** `every_stretch_of_a_log_with_many_holes_is_asked_about_in_time` in `crates/sync/src/publisher/tests/proofs.rs`.

@@ -1,15 +1,13 @@
-# probe11: one gateways questions stall every archive
+# probe11: one gateway's questions stalled every archive
 
 **Who found it.** The model tester `probe`, on the unchanged programs of `2e17df333`.
 
-**How it showed.** An honest write takes 4 to 22 s, against 10 ms, since every archive is busy. There is no alert.
+**How it showed.** A stolen gateway asked what was lost of 420 others, and honest writes took 4 to 22 s.
 
-**What it takes.** A stolen gateway asks about 420 others, at about 1.5 MB/s to each archive.
+**Cause.** Any member could ask about any producer, as a courier must. Each open question is worked out every 50 ms.
 
-**What it breaks.** Q267, P164.
+**Fix.** No gateway is a courier of questions, so one that asks about another machine is refused. A stolen laptop can still ask.
 
-**Cause, from reading that commit.** `crates/sync/src/engine/receive.rs:303`, `crates/sync/src/losses/checks.rs:218`.
+**Cost.** None.
 
-**A fix to try.** Let a gateway ask only about itself.
-
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Test.** Its settled script.

@@ -1,15 +1,13 @@
-# probe12: one stale answer erases a proved loss
+# probe12: one stale answer erased a proved loss
 
 **Who found it.** The model tester `probe`, on the unchanged programs of `2e17df333`.
 
-**How it showed.** A proved loss is erased for good. `sync` exits 0 with no alert, though no archive has the write.
+**How it showed.** An archive that still believed the old lists of three wiped, dark holders said that nothing was missing. The gateway's alert ended for good.
 
-**What it takes.** The gateway asks an archive that still believes the dark, wiped holders' old lists.
+**Cause.** A loss took three signatures, and one unsigned answer ended it. Dark archives' lists counted as copies.
 
-**What it breaks.** Q122, Q123, Q128.
+**Fix.** Only three signatures end it, and each rests on fresh lists of archives in reach ([proving confirmed and lost](../proving-confirmed-and-lost.md)). What comes back is confirmed afresh.
 
-**Cause, from reading that commit.** `crates/sync/src/publisher/asking.rs:220`, `crates/sync/src/losses/rule.rs:29`.
+**Cost.** The end of a loss takes a certain read. A gateway of this release does not hear it from archives of the last.
 
-**A fix to try.** Take a write for found only from live copies, or on three signatures.
-
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Test.** Its settled script, in which the write is now unfound and not lost, since one archive is cut off. Also `only_signatures_end_a_loss_and_an_old_proof_does_not_bring_it_back` in `crates/sync/src/publisher/tests/proofs.rs`.

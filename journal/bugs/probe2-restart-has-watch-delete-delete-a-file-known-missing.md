@@ -1,15 +1,13 @@
-# probe2: restart has watch delete delete a file known missing
+# probe2: `watch-delete` deleted a file that it was keeping as missing
 
 **Who found it.** The model tester `probe`, on the unchanged programs of `2e17df333`.
 
-**How it showed.** `watch-delete` deletes a file that it was keeping as missing.
+**How it showed.** Two archives were wiped and the third was off. The gateway kept the logger's file, restarted with no link, and deleted it.
 
-**What it takes.** Two archives are wiped, the third is off, and the gateway restarts with no link.
+**Cause.** What was missing was kept only in memory.
 
-**What it breaks.** P63, B16.
+**Fix.** It is in the record. An archive that cannot tell ends none of it, and a dark archive's old list no longer counts as a copy. A save of the record that fails is tried again with each commit.
 
-**Cause, from reading that commit.** `crates/sync/src/publisher/asking.rs:40` is only in memory.
+**Cost.** One write of the record whenever what is missing changes. Files whose only holders are dark are not deleted meanwhile.
 
-**A fix to try.** Store `missing` with the fates.
-
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Test.** Its settled script, and `a_kill_does_not_forget_that_a_write_is_missing` in `crates/sync/src/publisher/tests/proofs.rs`.

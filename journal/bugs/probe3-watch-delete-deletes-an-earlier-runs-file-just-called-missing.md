@@ -1,15 +1,13 @@
-# probe3: watch delete deletes an earlier runs file just called missing
+# probe3: `watch-delete` deleted an earlier run's file that had just been called missing
 
 **Who found it.** The model tester `probe`, on the unchanged programs of `2e17df333`.
 
-**How it showed.** `watch-delete` deletes a file just after `sync` has called it missing.
+**How it showed.** A file was sent while deletion was off. With deletion on, `sync` said that earlier data was missing, and the same run deleted the file.
 
-**What it takes.** The same, with a file that was sent while deletion was off.
+**Cause.** For files of earlier runs, deletion heeded only what was unannounced.
 
-**What it breaks.** P63, B16.
+**Fix.** It looks at every position that the file's cursor has had. A cursor of an earlier release may have none, and its file stays while any earlier write is missing, unfound or lost.
 
-**Cause, from reading that commit.** `crates/frontends/src/watch/tracker/proof.rs:61` heeds only `Unannounced`.
+**Cost.** None.
 
-**A fix to try.** Always keep positions, or let any lack block earlier runs' files.
-
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Test.** Its settled script.

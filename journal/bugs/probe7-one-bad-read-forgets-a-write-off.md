@@ -1,15 +1,13 @@
-# probe7: one bad read forgets a write off
+# probe7: one bad read forgot a write-off for good
 
 **Who found it.** The model tester `probe`, on the unchanged programs of `2e17df333`.
 
-**How it showed.** A write-off is forgotten, and `sync` exits 3 until it is made again.
+**How it showed.** The card gave `EIO` for `files/unannounced` at one start. From then on `sync` exited with 3 until somebody ran `write-off` again.
 
-**What it takes.** `EIO` on `files/unannounced` at one start.
+**Cause.** A file that could not be read was taken for empty, and the next save replaced it.
 
-**What it breaks.** B14, P20.
+**Fix.** It is set aside, and each later start takes the write-offs from it if it reads. All else that it had is unproved, and the archives are asked to sign for it again. `files/deltas` is set aside in the same way, and in the run that could not read it, no earlier write lets a file be deleted.
 
-**Cause, from reading that commit.** `crates/sync/src/cx.rs:248`.
+**Cost.** Each start reads the two files twice. The run that met the error tells of the loss again.
 
-**A fix to try.** Use `load_earlier`, or refuse to start.
-
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Test.** Its settled script, and `nothing_is_confirmed_by_a_record_that_is_gone_until_the_archives_have_signed_again` in `crates/sync/src/publisher/tests/proofs.rs`.

@@ -1,15 +1,17 @@
-# tally5: a loss on a forked log is called safe
+# tally5: a loss on a forked log was called safe
 
 **Who found it.** The model tester `tally`, on the unchanged programs of `2e17df333`.
 
-**How it showed.** The archives lose confirmed writes. `sync` says "the data is safe, since three archives have it", `get` gives an older version or "not found" in silence, and the gateway has no alert. With `--shares`, `sync` exits 0 and no machine has an alert. With `--watch`, the log is not saved afresh, and keeps a gap though the logger still has the rows. With no fork, each of these is told or mended.
+**How it showed.** A card had once been put back, and the holders of its later writes were then put back from backups. `sync` said that the data was safe, `get` gave an older version in silence, and a watched log kept a gap.
 
-**What it takes.** The card was once put back. Later all three holders are put back from backups. That is more than two losses, but it is the case that Q123 is for.
+**Cause.** The archives held the earlier card's batches at the same positions. A tip counted as found if it was merely listed, as the gateway's copy with no keys was. Only the last position could be missing, and `keys_lost` went by position too.
 
-**What it breaks.** Q120, Q122, Q123, Q129, P4, P40, P98.
+**Fix.** A tip is found only if a held run has it by hash (`losses/rule.rs`). The gateway then names the batches before it, twice as many each time, until the archives have one (`publisher/owed/sides.rs`). It remembers the tip of what is lost, so the other card's batches cannot end the loss. `keys_lost` goes by hash.
 
-**Cause, from reading that commit.** `losses/rule.rs:36-42` takes a *listed* tip for found, even the gateway's copy with no keys. The other side of the fork holds the positions. `engine/alerts.rs:140` hides `keys_lost` in the same way.
+We first had the archive walk the gateway's copy back. The simulator showed that the other two signers have no such copy, and so refused to sign.
 
-**A fix to try.** Count a tip as found only if it is held with keys. Compare claims by tip.
+**What stays.** If the gateway has dropped its copies, it knows only its last batch's id. The loss is told, but the earlier writes of that side still count as confirmed. An archive that holds none of the log cannot tell if the other side is the longer.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** A round of signatures for each doubling, only after such a loss.
+
+**Test.** Its settled script, with `--shares` and `--watch`, and `blindmesh-sim --losses --proofs`.

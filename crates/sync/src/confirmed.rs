@@ -108,8 +108,13 @@ impl Confirmed {
         self.lacks.iter().map(|&(_, lack)| lack).filter(is_owed).max()
     }
 
-    pub(crate) fn with(mut self, lacks: impl Iterator<Item = (u64, Lack)>) -> Self {
-        self.lacks.extend(lacks.map(|(position, lack)| (position..position + 1, lack)));
+    /// Whether one of those is missing too.
+    pub fn owes_what_is_missing(&self) -> bool {
+        self.lacks.iter().any(|(it, lack)| *lack == Lack::Unannounced && self.is_missing(it.clone()))
+    }
+
+    pub(crate) fn with(mut self, lacks: impl Iterator<Item = (Range<u64>, Lack)>) -> Self {
+        self.lacks.extend(lacks);
         self
     }
 

@@ -5,8 +5,8 @@
 //! may stay dark. After a sync, each write that no archive had must be back, or be called lost, or unfound if any archive is dark.
 //! No other may be, and a kill forgets none of that.
 //!
-//! [`run_proofs`] also puts the producer's card back first, so that its log forks, and has an unannounced write lose one signer's
-//! disk while the others are dark.
+//! [`run_proofs`] also puts the producer's card back first, so that its log forks, and has some of a write's holders lose their
+//! disks while the others are dark.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -51,6 +51,8 @@ pub fn run_proofs(seed: u64, verbose: bool) -> Result<Tally, Violation> {
     let mut story = begin(seed, verbose)?;
     if story.archives.len() >= 9 && story.world.dice.bool() {
         story.strand()?;
+    } else if story.archives.len() >= 7 && story.world.dice.bool() {
+        story.wipe_beside_a_dark_holder()?;
     } else {
         story.fork()?;
         story.archives.iter().for_each(|&archive| story.world.take_image(archive));
@@ -161,6 +163,28 @@ impl Story {
         self.expect_to_outlast_a_kill(&confirmed)?;
         self.world.join_all(60 * SECOND)?;
         self.write()
+    }
+
+    /// One holder is dark, and the others lose their disks. The producer must not leave its write to that one.
+    fn wipe_beside_a_dark_holder(&mut self) -> Result<(), Violation> {
+        let write @ (_, at) = self.writes[self.writes.len() - 1];
+        let holders = Vec::from_iter(self.holders_of_any(&[write]));
+        if 3 * holders.len() > self.archives.len() {
+            return Ok(());
+        }
+        holders.iter().try_for_each(|&archive| self.world.stop(archive, false))?;
+        for &archive in &holders[1..] {
+            self.world.ledger.harmed.insert(archive);
+            self.world.machines[archive].disk = MemDisk::new();
+            self.world.start(archive);
+        }
+        self.world.run_for(60 * SECOND)?;
+        let (confirmed, is_back) = (self.sync()?, self.holders_of_any(&[write]).len() > 1);
+        if confirmed.lack_of(at..at + 1) != (!is_back).then_some(Lack::Unfound) {
+            return Err(Violation::Saved(format!("only a dark archive had {at}, and {confirmed:?}")));
+        }
+        self.world.tally.proved_losses += u64::from(!is_back);
+        self.expect_to_outlast_a_kill(&confirmed)
     }
 
     /// With no archive to ask, a start must know all that the last process knew.

@@ -91,7 +91,7 @@ impl Args {
 
 fn left_by(synced: &Synced) -> impl Iterator<Item = String> {
     let orphans = (synced.bereft > 0).then(|| sync::explain_orphans(synced.bereft));
-    let unannounced = synced.confirmed.owed().map(|_| sync::UNANNOUNCED.to_owned());
+    let unannounced = sync::explain_owed(&synced.confirmed);
     orphans.into_iter().chain(unannounced).chain(sync::losses_of(&synced.confirmed))
 }
 

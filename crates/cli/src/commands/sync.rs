@@ -71,9 +71,17 @@ struct Printed<'a> {
     not_saved: Option<&'a String>,
 }
 
-/// What to say of [what is owed](Confirmed::owed).
-pub const UNANNOUNCED: &str = "the data is safe, since three archives have it, but readers may not see it yet: too few archives \
+const OUT_OF_REACH: &str = "three archives signed for some data that none in reach has, so readers do not see it. This machine keeps its \
+    copy. That ends by itself when they are back, and `blindmesh sync` then succeeds";
+const UNANNOUNCED: &str = "the data is safe, since three archives have it, but readers may not see it yet: too few archives \
     are in reach to announce it. That ends by itself when they are back, and `blindmesh sync` then succeeds";
+
+/// What to say of [what is owed](Confirmed::owed).
+pub fn explain_owed(confirmed: &Confirmed) -> Option<String> {
+    confirmed
+        .owed()
+        .map(|_| if confirmed.owes_what_is_missing() { OUT_OF_REACH } else { UNANNOUNCED }.to_owned())
+}
 
 /// What to say of deltas that nobody can read.
 pub fn explain_orphans(orphans: u64) -> String {
@@ -161,7 +169,7 @@ impl Args {
             unseen_by(&looked, "sync"),
             held_back.map(|said| format!("some files are held back, and so are {said}")),
             orphans,
-            confirmed.owed().map(|_| UNANNOUNCED.to_owned()),
+            explain_owed(&confirmed),
         ];
         let behind = (!is_caught_up).then(|| behind.to_owned());
         expect_nothing_left(left.into_iter().flatten().chain(losses_of(&confirmed)).chain(behind))

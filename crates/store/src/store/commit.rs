@@ -304,6 +304,10 @@ impl Store {
             self.take_back(&flush.logs);
             return Err(Error::Failed);
         }
+        flush
+            .files
+            .into_iter()
+            .for_each(|(name, contents)| _ = self.progress.files.entry(name).or_insert(contents));
         if flush.rotten_files.is_some() {
             self.rotten_files.save_again();
         }

@@ -29,11 +29,14 @@ impl Store {
         save(&*self.disk, name, contents)
     }
 
-    /// Replaces a file: at once if the store blocks, and otherwise with the next commit. A failure is only logged.
+    /// Replaces a file: at once if the store blocks, and otherwise with the next commit. A failure is logged, and a file that has a
+    /// reserve is then tried again with each later commit.
     pub fn save_file_soon(&mut self, name: &'static str, contents: Vec<u8>) {
         if self.is_blocking {
             self.progress.files.remove(name);
-            save_or_warn(&*self.disk, name, &contents);
+            if !save_or_warn(&*self.disk, name, &contents) {
+                self.progress.files.insert(name, contents);
+            }
         } else {
             self.progress.files.insert(name, contents);
             self.progress.wrote(0);
@@ -57,13 +60,13 @@ fn save_parts(disk: &dyn Disk, name: &str, parts: &[&[u8]]) -> Result<()> {
     replace(disk, name, (&draft, &*disk.create(&draft)?), parts)
 }
 
-pub(super) fn save_or_warn(disk: &dyn Disk, name: &str, contents: &[u8]) {
+/// False if it is to be tried again, as one that has a reserve is.
+pub(super) fn save_or_warn(disk: &dyn Disk, name: &str, contents: &[u8]) -> bool {
     let saved = save(disk, name, contents).or_else(|error| {
         if has_reserve(disk, name) { save_into_reserve(disk, name, &[contents]) } else { Err(error) }
     });
-    if let Err(error) = saved {
-        tracing::warn!(%error, name, "a file could not be saved");
-    }
+    saved.inspect_err(|error| tracing::warn!(%error, name, "a file could not be saved")).is_ok()
+        || !has_reserve(disk, name)
 }
 
 /// Like [`save`], for a file that a full disk must not refuse. It is written over blocks that the last save

@@ -89,7 +89,7 @@ impl Flush {
     }
 
     /// Does what no promise rests on, and so must not fail a commit.
-    fn tidy(&self) {
+    fn tidy(&mut self) {
         for (name, gap) in &self.remnants {
             let log = Log::open(&*self.disk, KEYS, *name);
             if let Err(error) =
@@ -98,7 +98,7 @@ impl Flush {
                 tracing::warn!(%error, log = %name, "what is left of a damaged seal or note could not be erased");
             }
         }
-        self.files.iter().for_each(|(name, contents)| files::save_or_warn(&*self.disk, name, contents));
+        self.files.retain(|name, contents| !files::save_or_warn(&*self.disk, name, contents));
     }
 
     fn place_large_files(&mut self) -> Result<()> {

@@ -17,7 +17,7 @@ use super::flight::Flight;
 use crate::cx::Cx;
 use crate::limits::{COPIES, RUNS_PER_PRODUCER};
 use crate::losses::{Asked, ProvedLoss, set_of, without};
-use crate::wire::{Copies, Message, Question, Verdict};
+use crate::wire::{Copies, Message, Question, Standing, Verdict};
 use crate::{ConnId, Now};
 
 /// An archive answers within this, unless it lies. It is doubled once copies are offered, since those may wait in the socket.
@@ -200,8 +200,12 @@ impl Publisher {
         }
         (self.asking.is_in_doubt, self.asking.failures) = (false, 0);
         if let Some(proof) = &proof {
+            let to_sign = without(question.positions(|it| it == Standing::Lost), &self.flights.owed.lacked());
             self.flights.owed.on_proof(proof, cx.store.runs(Shelf::Held, cx.me()));
-            self.asking.is_due |= self.flights.owed.trace_sides(cx);
+            // The archive asks for no copy of what we wanted signed either way.
+            let is_unoffered =
+                !has_copies && proof.stretches().any(|(it, _)| (&to_sign & &held(cx)).overlaps(&it));
+            self.asking.is_due |= self.flights.owed.trace_sides(cx) || is_unoffered;
         }
         let sent_again =
             if has_copies { without(&missed_before & &named, &missing) } else { RangeSet::new() };

@@ -5,10 +5,12 @@
 //! an *orphan*, and the watcher saves its file whole.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
 
 use blindmesh_roster::Role;
 use blindmesh_seal::{BaseRef, BatchRef, MAX_NAMED_BASES, MachineId, ObjectId, Priority};
-use blindmesh_store::{Outboxes, Run, Shelf};
+use blindmesh_store::{Outbox, Outboxes, Run, Shelf};
 use minicbor::{Decode, Encode};
 use rangemap::RangeSet;
 
@@ -34,6 +36,8 @@ pub(super) struct Deltas {
     has_changed: bool,
     has_base_in_doubt: bool,
     untold: VecDeque<Untold>,
+    /// All that was released before a start at which the file could not be read. Any of it may be an orphan.
+    unknown: Vec<Range<u64>>,
 }
 
 #[derive(Default, PartialEq, Encode, Decode)]
@@ -68,15 +72,22 @@ impl Deltas {
         }
         // Without this room, a full disk would refuse the file, and a kill then forget an orphan.
         blindmesh_store::files::reserve(&**cx.store.disk(), FILE, RESERVED_BYTES).ok();
-        let record = cx.load_state::<Option<Record>>(FILE).unwrap_or_else(|| {
+        let set_aside = blindmesh_store::files::load_earlier(&**cx.store.disk(), FILE);
+        let released = |outbox: &Arc<Outbox>| outbox.start()..outbox.cursor().position;
+        let unknown =
+            Vec::from_iter(outboxes.iter().map(released).filter(|_| cx.store.load_file(FILE).is_err()));
+        let mut record = cx.load_state::<Option<Record>>(FILE).unwrap_or_else(|| {
             let earlier = cx.load_state::<Unannounced>("unannounced").deltas;
             if earlier != Record::default() {
                 cx.save_state(FILE, &earlier);
             }
             earlier
         });
+        for earlier in set_aside.iter().filter_map(|bytes| minicbor::decode::<Record>(bytes).ok()) {
+            earlier.orphans.into_keys().for_each(|delta| _ = record.orphans.entry(delta).or_insert(true));
+        }
         outboxes.normal().set_unreadable_bases(record.unreadable.clone());
-        Self { record, ..Self::default() }
+        Self { record, unknown, ..Self::default() }
     }
 
     /// Tells of those of a flight's objects that are replicated by its receipts, and keeps the rest.
@@ -180,9 +191,11 @@ impl Deltas {
         self.ahead().filter(|&delta| Priority::at(delta) == log).count() as u64
     }
 
-    pub fn lacks(&self) -> impl Iterator<Item = (u64, Lack)> {
+    pub fn lacks(&self) -> impl Iterator<Item = (Range<u64>, Lack)> {
         let orphans = self.record.orphans.keys().map(|&delta| (delta, Lack::Orphaned));
-        self.ahead().map(|delta| (delta, Lack::Unsent)).chain(orphans)
+        let known = self.ahead().map(|delta| (delta, Lack::Unsent)).chain(orphans);
+        let unknown = self.unknown.iter().map(|positions| (positions.clone(), Lack::Missing));
+        known.map(|(delta, lack)| (delta..delta + 1, lack)).chain(unknown)
     }
 
     /// Counts those that no user has been told of yet.

@@ -74,8 +74,14 @@ fn has_last_of(outbox: &ShiftedOutbox, batch: &Batch) -> bool {
 /// A batch that was signed again has left its first form on some archive. Only a store that follows nobody shows what landed.
 fn maker_by_copies(cx: &mut Cx, batch: &Batch) -> Maker {
     let (position, last) = (batch.end() - 1, batch.items().last().map(|item| item.id));
-    let stored = cx.store.at(Shelf::Listed, cx.me(), position).unwrap_or_default();
-    for ours in stored.iter().filter(|_| cx.config.keep == Keep::Own) {
+    if cx.config.keep != Keep::Own {
+        return Maker::Another;
+    }
+    let stored = cx.store.at(Shelf::Listed, cx.me(), position);
+    if matches!(stored, Err(Error::Cold)) {
+        return Maker::Cold;
+    }
+    for ours in stored.iter().flatten() {
         let index = saturating_usize(position - ours.first);
         match cx.store.holdings().batch(ours) {
             Ok(ours) if ours.items().nth(index).map(|item| item.id) == last => return Maker::ThisDisk,

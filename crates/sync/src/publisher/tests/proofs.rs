@@ -1,6 +1,6 @@
 //! What the record calls confirmed, lost or owed, and what it takes to change that.
 
-use blindmesh_store::{Run, Shelf, files};
+use blindmesh_store::{Options, Run, Shelf, Store, files};
 
 use super::*;
 use crate::losses::Asked;
@@ -204,4 +204,45 @@ fn a_wait_names_no_later_write_and_no_young_run_that_no_three_archives_have_whol
     assert_eq!(Vec::from_iter(runs.iter().map(Run::positions)), [landed[0]..landed[1], landed[1]..landed[2]]);
     gateway.confirm(conn, &runs);
     assert!(gateway.kit.events().iter().any(|it| matches!(it, Event::Announced { is_announced: true, .. })));
+}
+
+#[test]
+fn a_copy_outlasts_its_budget_until_it_is_confirmed_and_by_courier_until_the_next_word() {
+    let mut kit = Kit::new(ME);
+    let options = Options { budget_bytes: Some(1), is_spare: true, ..Options::default() };
+    kit.store = Store::open(Arc::new(kit.disk.clone()), kit.roster.mesh(), options).unwrap();
+    let mut gateway = Gateway::of(kit, ME);
+    let conn = gateway.check_in(ARCHIVES[0]);
+    let at = gateway.land(conn, &ARCHIVES[..3]);
+    let is_kept = |gateway: &mut Gateway| {
+        // The newest segment is never dropped, so more must follow.
+        gateway.save(100_000);
+        gateway.drain(conn);
+        gateway.commit();
+        !gateway.kit.store.at(Shelf::Held, kit::id(ME), at).unwrap().is_empty()
+    };
+    let run = gateway.publisher.unannounced()[0];
+    assert!(is_kept(&mut gateway));
+    gateway.publisher.flights.owed.on_carried_word(run, true);
+    assert!(is_kept(&mut gateway) && gateway.confirmed().covers(at..at + 1));
+    gateway.hear(conn, None, found(at));
+    assert!(!is_kept(&mut gateway));
+}
+
+#[test]
+fn every_stretch_of_a_log_with_many_holes_is_asked_about_in_time() {
+    let mut gateway = Gateway::new();
+    let conn = gateway.check_in(ARCHIVES[0]);
+    let landed = Vec::from_iter((0..200).map(|_| gateway.land(conn, &ARCHIVES[..3])));
+    let owed = &mut gateway.publisher.flights.owed;
+    let run = owed.runs().iter().next().unwrap();
+    owed.on_announced(&[run]);
+    landed.iter().skip(1).step_by(2).for_each(|&at| owed.on_hole(at..at + 1));
+    let mut named = rangemap::RangeSet::new();
+    for _ in 0..200 {
+        let question = gateway.publisher.question_to_carry(&mut gateway.kit.cx());
+        assert!(question.0.len() < 50);
+        named.extend(question.positions(|it| it == Standing::Announced));
+    }
+    assert_eq!(named.len(), 100);
 }
