@@ -47,6 +47,18 @@ fn a_write_that_is_confirmed_too_soon_is_caught() {
 }
 
 #[test]
+fn a_loss_that_is_guessed_missed_on_a_fork_or_forgotten_is_caught() {
+    for (bug, words) in [
+        ("guess-at-the-dark", "dark archive"),
+        ("go-by-position", "(gone: true)"),
+        ("forget-the-findings", "a kill"),
+    ] {
+        let violation = first_violation_with(words, bug, &["--losses", "--proofs"]);
+        assert!(violation.contains(words), "{bug}: {violation}");
+    }
+}
+
+#[test]
 fn a_backlog_that_is_not_sealed_again_is_caught() {
     assert_caught("skip-reseal", "revoked");
 }
