@@ -67,3 +67,4 @@ What is only missing may go for a new save. One archive's word must not be able 
 
 `blindmesh-sim --losses` now holds that a write is lost only with nobody dark, that an unfound one is on no archive in reach and names the dark, that a confirmed one is in reach, and that a kill with no link forgets none of that.
 `--proofs` adds a card that is put back, and writes whose holders are wiped beside dark ones. It has no couriers, and kills only between steps.
+Of 30 seeds, none fails as the code stands. With the old ways put back, 8 fail if dark archives are not waited for, 12 if tips go by position, and 8 if a start forgets what was found. Those are now the plants `guess-at-the-dark`, `go-by-position` and `forget-the-findings`.
