@@ -71,7 +71,7 @@ struct Printed<'a> {
     not_saved: Option<&'a String>,
 }
 
-const OUT_OF_REACH: &str = "three archives signed for some data that none in reach has, so readers do not see it. This machine keeps its \
+const OUT_OF_REACH: &str = "three archives signed for some data that none in reach has, so readers may not see it yet. This machine keeps its \
     copy. That ends by itself when they are back, and `blindmesh sync` then succeeds";
 const UNANNOUNCED: &str = "the data is safe, since three archives have it, but readers may not see it yet: too few archives \
     are in reach to announce it. That ends by itself when they are back, and `blindmesh sync` then succeeds";

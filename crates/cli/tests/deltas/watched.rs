@@ -128,5 +128,6 @@ fn a_file_whose_base_every_archive_has_lost_is_sent_whole_though_it_never_change
     site.gateway().start()?;
     wait_until("it to be saved again", || Ok(site.versions("a.nc").is_ok_and(|ids| ids[0] != orphan)))?;
     site.analyst().stop();
+    site.fails_until_written_off()?;
     site.wait_to_read_after_rot("a.nc", &file)
 }
