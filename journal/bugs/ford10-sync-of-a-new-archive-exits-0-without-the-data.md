@@ -14,4 +14,10 @@ In one play by hand, a laptop with `keep = "all"` also exited 0 from `sync` in s
 `must_wait_for` (`crates/sync/src/follower/refill.rs:84`) waits for an announced run only if an archive that counts has it, or some archive is not live.
 A discounted archive is live and does not count, so the run is given up. `has_fetched` in `follower/catch_up.rs` likewise takes it for gone. The causes come from reading the code.
 
-**A fix to try.** Have `must_wait_for` treat a discounted archive that claims the run as it treats a dark one. Have `sync` exit 3 whenever it gives up an announced run that is not written off.
+**Fix.** Such an archive is [excused](ford9-outage-of-the-buckets-stops-every-write.md). A refill still waits for the announced runs that it claims. So does `sync`, for whatever three archives have claimed, so that no one liar can hold it up.
+
+**What it leaves.** Sources that were disproved, or that do not say why they serve nothing, are given up as before.
+
+**Cost.** `sync` waits for as long as the outage lasts, or until its timeout.
+
+**Test.** `testing/known/settled/ford10_sync_of_a_new_archive_exits_0_without_the_data.py`, which is heavy, since a right answer is a timeout of 400 s.

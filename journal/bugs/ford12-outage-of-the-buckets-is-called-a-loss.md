@@ -12,4 +12,8 @@ With no shares, it did not show in two plays.
 `vanished` (`crates/sync/src/follower/census/unlisted.rs`) subtracts only the runs of archives that are believed, and allows only for archives that are not live.
 So what discounted archives claim counts as lost by all. The causes come from reading the code.
 
-**A fix to try.** Set `may_be_on_the_dark` if a discounted archive claims the positions, and has not been disproved. The fix for ford9 would also do.
+**Fix.** Such an archive is [excused](ford9-outage-of-the-buckets-stops-every-write.md), so what it claims still shows that the objects exist. The read is refused, and speaks of no loss.
+
+**Cost.** None.
+
+**Test.** `testing/known/settled/ford12_outage_of_the_buckets_is_called_a_loss.py`.

@@ -12,5 +12,13 @@ It showed in 3 plays of 3, and the control passes. The script sets `--audit-inte
 **Cause.** An archive whose bucket is down answers an audit with `Reply::Behind`. `crates/sync/src/follower/audit.rs:358` counts thirty of those as a failure, though the archive's heartbeat says `cold_store_down`.
 `crates/sync/src/holder/placement.rs:204` offers a discounted archive no batch, so the first archive finds no two partners. The causes come from reading the code.
 
-**A fix to try.** Keep two verdicts apart. An archive that says its bucket is down, and only puts questions off, should stop counting as a live copy of what it has moved.
-It should still be offered new data, and its claims should still show that objects exist. That would also fix ford10 and ford12.
+**Fix.** There are two verdicts. An archive that only puts questions off, and says that its cold store is down, is discounted but *excused*. Its copies count no more than a dark archive's. But what it claims is taken to exist, it keeps its place in the shares, and it is offered new data if no other archive will do.
+The excuse lasts until the verdict is lifted, since that takes some 45 s after the outage. A wrong answer ends it. A liar gains no more by it than by going dark, but for being the last choice as a partner.
+
+**What lost.** Giving no verdict at all. Copies that nobody can read would then count for as long as the outage lasts.
+
+**What it leaves.** `audit_failed` is still raised, beside `archive_cold_store_down`. The new data that such an archive takes is not counted until the verdict is lifted. A node that restarts knows of the excuse only once that archive says again that its cold store is down.
+
+**Cost.** None in a healthy mesh.
+
+**Tests.** `testing/known/settled/ford9_outage_of_the_buckets_stops_every_write.py`, and `an_archive_whose_cold_store_is_down_stops_counting_but_is_believed_until_it_is_disproved` in `follower/tests/overload.rs`.

@@ -137,7 +137,7 @@ impl Engine {
 
     fn reach_of(&mut self, archive: MachineId) -> Reach {
         let (is_follower, can_meet) = (follows(cx!(self)), can_meet(cx!(self), archive));
-        let Some(holder) = self.follower.claims().get(archive).filter(|holder| !holder.is_discounted) else {
+        let Some(holder) = self.follower.claims().get(archive).filter(|holder| holder.is_believed()) else {
             return Reach::Gone;
         };
         if let Some(open) = self.conns.to_archive(archive).and_then(|conn| self.conns.get(conn)) {
@@ -189,7 +189,7 @@ impl Engine {
     /// The runs of a producer that we do not list, each with the archives that have themselves told us of it.
     pub fn unlisted_claims(&self, producer: MachineId) -> Vec<(Run, Vec<MachineId>)> {
         let mut claimers = BTreeMap::<Run, Vec<MachineId>>::new();
-        for (archive, holder) in self.follower.claims().iter().filter(|(_, holder)| !holder.is_discounted) {
+        for (archive, holder) in self.follower.claims().iter().filter(|(_, holder)| holder.is_believed()) {
             holder
                 .first_hand(producer)
                 .iter()

@@ -20,12 +20,12 @@ use super::fetch::Unserved;
 use super::have::length;
 use super::need::Ours;
 use super::{Claims, Fetcher, counts_by_runs, follows};
-use crate::Now;
 use crate::cx::Cx;
 use crate::limits::{COLD_WAIT, LIVE_FOR, SILENCE};
 use crate::news::News;
 use crate::query::Asker;
 use crate::wire::{Query, Reply};
+use crate::{Fault, Now};
 
 /// Failures in a row that discount an archive, and passes in a row that restore it.
 const FAILURES: u32 = 3;
@@ -242,6 +242,7 @@ impl Audits {
 
 impl Audit<'_> {
     fn tick(&mut self, cx: &mut Cx) {
+        self.weigh_excuse();
         let heard_at = self.claims.get(self.archive).and_then(|claimant| claimant.heard_at);
         if let Some(((question, asked_at), pinged_at)) = self.state.open.as_ref().zip(heard_at)
             && pinged_at > *asked_at
@@ -526,6 +527,14 @@ impl Audit<'_> {
             self.claims.set_discounted(self.archive, true);
             cx.tell(News::Discounted);
         }
+        self.weigh_excuse();
+    }
+
+    /// An excuse outlasts the outage, since the audits that lift the verdict take their time.
+    fn weigh_excuse(&mut self) {
+        let Some(holder) = self.claims.get(self.archive).filter(|it| it.is_discounted) else { return };
+        let has_excuse = holder.is_excused || holder.faults.contains(Fault::ColdStoreDown);
+        self.claims.set_excused(self.archive, has_excuse && !self.state.is_disproved);
     }
 
     /// By fingerprint where we can check it, so that the other side of a fork is not held against it.

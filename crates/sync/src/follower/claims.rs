@@ -79,6 +79,9 @@ pub(crate) struct Claimant {
     pub is_unsure: bool,
     /// It failed our audits. This is our verdict alone, and is never passed on.
     pub is_discounted: bool,
+    /// It is discounted only for putting questions off, and said then that its cold store was down. So its copies count no more
+    /// than a dark archive's, but its word is taken, and it is offered new data.
+    pub is_excused: bool,
     /// The room on its disk. This is for operators: no rule uses it.
     pub free_bytes: Option<u64>,
     /// What it last said is wrong with it.
@@ -164,6 +167,11 @@ impl Claimant {
         self.is_live && !self.is_discounted
     }
 
+    /// Whether what it claims is taken to exist.
+    pub fn is_believed(&self) -> bool {
+        !self.is_discounted || self.is_excused
+    }
+
     /// Whether it says itself that it cannot read what it claims.
     pub fn is_unreadable(&self) -> bool {
         self.faults.contains(Fault::ColdStoreDown) || self.faults.contains(Fault::DiskFailed)
@@ -222,6 +230,7 @@ impl Claims {
                 known_since: now,
                 awaited_until: now + LIVE_FOR / 2,
                 is_discounted: false,
+                is_excused: false,
                 free_bytes: None,
                 faults: Faults::default(),
             });
@@ -547,7 +556,7 @@ impl Claims {
 
     /// The runs of one producer that live or dark archives claim, but for those that failed our audits.
     pub fn believed_runs(&self, producer: MachineId) -> impl Iterator<Item = &Run> {
-        let believed = self.claimers_of(producer).filter(|(_, holder)| !holder.is_discounted);
+        let believed = self.claimers_of(producer).filter(|(_, holder)| holder.is_believed());
         believed.flat_map(move |(_, holder)| holder.list.runs(producer))
     }
 
@@ -600,6 +609,18 @@ impl Claims {
         self.note_all_changed(archive);
         if let Some(holder) = self.holders.get_mut(&archive) {
             holder.is_discounted = is_discounted;
+            holder.is_excused &= is_discounted;
+        }
+    }
+
+    pub fn is_believed(&self, archive: MachineId) -> bool {
+        self.get(archive).is_none_or(Claimant::is_believed)
+    }
+
+    pub fn set_excused(&mut self, archive: MachineId, is_excused: bool) {
+        if let Some(holder) = self.holders.get_mut(&archive).filter(|it| it.is_excused != is_excused) {
+            holder.is_excused = is_excused;
+            self.note_all_changed(archive);
         }
     }
 

@@ -104,11 +104,11 @@ impl Follower {
 
     fn can_fetch(&self, cx: &Cx, producer: MachineId, run: &Run) -> bool {
         let gaps = self.share.ours(cx, producer).gaps(&[*run]);
-        let mut claimed = self
+        let sources = self
             .claims
-            .live_runs(producer)
-            .filter(|&(archive, _)| archive != cx.me())
-            .flat_map(|(_, runs)| runs);
+            .claimers_of(producer)
+            .filter(|&(id, it)| id != cx.me() && it.is_live && it.is_believed());
+        let mut claimed = sources.flat_map(|(_, it)| it.list.runs(producer));
         claimed.any(|it| gaps.overlaps(&it.positions()))
             || gaps.is_empty() && self.is_unsettled_at(producer, run.end - 1)
     }

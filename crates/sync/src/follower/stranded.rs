@@ -204,7 +204,7 @@ impl Stranded {
 
 fn save_hearsay(cx: &mut Cx, claims: &Claims) {
     let mut hearsay = Vec::new();
-    for (archive, holder) in claims.iter().filter(|(_, holder)| !holder.is_discounted) {
+    for (archive, holder) in claims.iter().filter(|(_, holder)| holder.is_believed()) {
         for (word, producer, runs) in holder.hearsay().filter(|(word, ..)| word.sender != cx.me()) {
             if !Ours::on(&cx.store, Shelf::Listed, producer).gaps(runs).is_empty() {
                 hearsay.push((archive, word, ProducerRuns { producer, runs: runs.to_vec() }));
@@ -225,7 +225,7 @@ fn find(
     mut known: RangeSet<u64>,
 ) -> Vec<DarkRuns> {
     let (own, mut stranded) = (Word { sender: cx.me(), witness: cx.me() }, Vec::new());
-    for (archive, holder) in claims.claimers_of(producer).filter(|(_, it)| !it.is_live && !it.is_discounted) {
+    for (archive, holder) in claims.claimers_of(producer).filter(|(_, it)| !it.is_live && it.is_believed()) {
         let words = [(own, holder.first_hand(producer))].into_iter().chain(holder.hearsay_of(producer));
         for (word, claimed) in words.filter(|&(word, _)| is_told(word)) {
             let mut unknown = Ours::on(&cx.store, Shelf::Listed, producer).gaps(claimed);

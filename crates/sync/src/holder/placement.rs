@@ -207,7 +207,7 @@ impl<'a, 'b> Placement<'a, 'b> {
     fn is_candidate(&self, (conn, open): &(ConnId, &Conn)) -> bool {
         !self.relay.partners.contains_key(conn)
             && !self.holders.contains(&open.peer)
-            && !self.view.claims.is_discounted(open.peer)
+            && self.view.claims.is_believed(open.peer)
     }
 
     fn lines(&self) -> &Lines {

@@ -67,7 +67,7 @@ impl Snapshot<'_> {
 
     /// Every object that is claimed, is listed here, or was once counted on three archives, unless it is written off.
     pub fn known(&self, producer: MachineId) -> Layers {
-        let mut known = self.claimed(producer, |_, holder| !holder.is_discounted);
+        let mut known = self.claimed(producer, |_, holder| holder.is_believed());
         let unlost = Vec::from_iter(self.unlost_runs(producer).into_iter().map(|(_, run)| run));
         known.extend(Layers::of(&unlost, Some(&self.store.layers(Shelf::Listed, producer))).bands());
         known.extend(self.vanished(producer).counted.into_iter().map(Band::from));
@@ -214,7 +214,7 @@ impl Snapshot<'_> {
 
     /// The runs of these archives that are not known to be on three of the others.
     pub fn unplaced_of(&self, producer: MachineId, archives: &[MachineId]) -> Vec<Unplaced> {
-        let believed = archives.iter().filter(|&&archive| !self.claims.is_discounted(archive));
+        let believed = archives.iter().filter(|&&archive| self.claims.is_believed(archive));
         let runs =
             BTreeSet::from_iter(believed.flat_map(|&archive| self.claims.runs(archive, producer)).copied());
         runs.into_iter().filter_map(|run| self.unplaced_part(producer, run, archives)).collect()
@@ -259,7 +259,7 @@ impl Snapshot<'_> {
             self.claims.believed_runs(producer).filter(|run| tips.iter().all(|tip| tip.id != run.tip));
         let untrusted = RangeSet::from_iter(untrusted.map(Run::positions));
         let (mut suspect, mut shown) = (Layers::default(), Layers::default());
-        for (_, holder) in self.claims.claimers_of(producer).filter(|(_, it)| !it.is_discounted) {
+        for (_, holder) in self.claims.claimers_of(producer).filter(|(_, it)| it.is_believed()) {
             let runs = holder.list.runs(producer).iter().copied();
             let trusted = Vec::from_iter(runs.filter(|run| tips.iter().any(|tip| tip.id == run.tip)));
             shown.extend(Layers::at_most(&trusted).bands().filter(|band| band.layer() > 0));

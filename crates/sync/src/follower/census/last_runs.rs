@@ -69,7 +69,7 @@ impl Snapshot<'_> {
 
 fn agreed(claims: &Claims, producer: MachineId) -> Vec<Run> {
     let mut claimers = BTreeMap::<Run, BTreeSet<MachineId>>::new();
-    for (archive, holder) in claims.claimers_of(producer).filter(|(_, holder)| !holder.is_discounted) {
+    for (archive, holder) in claims.claimers_of(producer).filter(|(_, holder)| holder.is_believed()) {
         holder
             .first_hand(producer)
             .iter()
@@ -88,10 +88,7 @@ fn agreed(claims: &Claims, producer: MachineId) -> Vec<Run> {
 /// reach beyond the `agreed` ones, and whose every position another archive claims too.
 fn staggered(claims: &Claims, producer: MachineId, agreed: &[Run]) -> Vec<Run> {
     let lists = || {
-        claims
-            .claimers_of(producer)
-            .filter(|(_, it)| !it.is_discounted)
-            .map(|(_, it)| it.first_hand(producer))
+        claims.claimers_of(producer).filter(|(_, it)| it.is_believed()).map(|(_, it)| it.first_hand(producer))
     };
     let positions = |runs: &[Run]| RangeSet::from_iter(runs.iter().map(Run::positions));
     let claimed = depths(0..u64::MAX, lists().flat_map(positions)).into_iter();

@@ -204,7 +204,7 @@ impl<'a> Snapshot<'a> {
                 .live_runs(producer)
                 .filter(|&(archive, _)| self.keeps_copies_without(archives, archive))
         };
-        let believed = archives.iter().filter(|&&archive| !self.claims.is_discounted(archive));
+        let believed = archives.iter().filter(|&&archive| self.claims.is_believed(archive));
         let mut at_risk = RangeSet::new();
         for run in believed.flat_map(|&archive| self.claims.runs(archive, producer)) {
             let end = self.parts_of(producer, run).last().map_or(run.end, |(_, positions)| positions.start);

@@ -142,7 +142,7 @@ impl Share {
     pub fn survey(&mut self, cx: &mut Cx, claims: &Claims) -> Option<Shares> {
         let describe = |member| {
             let mut archive = Archive::of(cx.roster, member);
-            archive.counts &= !claims.is_discounted(archive.id);
+            archive.counts &= claims.is_believed(archive.id);
             archive.is_full = self.reports.of(archive.id).is_some_and(|it| it.fullness > Fullness::Open);
             archive.has_unfit = self.reports.of(archive.id).is_some_and(|it| !it.unfit.is_empty());
             archive

@@ -36,7 +36,7 @@ impl Stretch {
 
 /// A producer's stretches, in order, by the claims of all archives but those that have failed our audits.
 pub(in crate::follower) fn of(claims: &Claims, producer: MachineId) -> Vec<Stretch> {
-    let believed = claims.claimers_of(producer).filter(|(_, holder)| !holder.is_discounted);
+    let believed = claims.claimers_of(producer).filter(|(_, holder)| holder.is_believed());
     cut(believed.map(|(archive, it)| (archive, it.list.runs(producer), it.divergences(producer))))
 }
 

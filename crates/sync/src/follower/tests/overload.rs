@@ -3,6 +3,7 @@
 use blindmesh_store::Band;
 
 use super::*;
+use crate::Fault;
 use crate::follower::Word;
 use crate::limits::{BACKLOG_SPARING_BYTES, SILENCE};
 use crate::wire::Overlaps;
@@ -109,4 +110,23 @@ fn a_list_that_comes_again_changes_nothing_and_keeps_what_was_told_of_its_forks(
     scene.follower.take_claims(&mut scene.kit.cx(), archive, list(), true);
     assert_eq!(scene.follower.claims.get(archive).unwrap().rivals(producer), rivals);
     assert!(!scene.follower.claims.may_have_changed(producer, version));
+}
+
+#[test]
+fn an_archive_whose_cold_store_is_down_stops_counting_but_is_believed_until_it_is_disproved() {
+    let (mut scene, archive, producer) = (Scene::of(ADMIN), id(ARCHIVES[1]), id(GATEWAYS[0]));
+    scene.claim(0, 10);
+    let answer_for = |scene: &mut Scene, faults: &[Fault], reply: Reply| {
+        scene.follower.on_room(&mut scene.kit.cx(), archive, 1 << 40, faults.iter().copied().collect());
+        for _ in 0..100 {
+            scene.run_for(SECOND);
+            if scene.kit.news().iter().any(|news| matches!(news, News::Ask { asker: Asker::Audit(_), .. })) {
+                scene.follower.on_audit_reply(&mut scene.kit.cx(), archive, Some(reply.clone()));
+            }
+        }
+        (scene.follower.claims.counts(archive), scene.follower.claims.believed_runs(producer).count())
+    };
+    assert_eq!(answer_for(&mut scene, &[Fault::ColdStoreDown], Reply::Behind), (false, 1));
+    assert_eq!(answer_for(&mut scene, &[], Reply::Behind), (false, 1));
+    assert_eq!(answer_for(&mut scene, &[Fault::ColdStoreDown], Reply::Missing), (false, 0));
 }

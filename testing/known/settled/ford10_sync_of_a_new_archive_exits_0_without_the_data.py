@@ -6,7 +6,7 @@ everything"), on which the next step of retiring an archive relies.
 Right: `sync` waits, or fails, as it does if the holders are off. With no outage (--control) it exits 0, and the archive has all.
 """
 
-# Play: 260 s, race
+# Play: 420 s, race, heavy
 
 import os
 
@@ -44,5 +44,4 @@ with Mesh() as mesh:
         sync.returncode != 0 or held(new) == 3,
         f"sync exits 0 and says {sync.stderr.decode()!r}, but the archive holds {held(new)} objects of 3. "
         f"It is {new.status()['state']}, and has the alerts {alerts(new)}",
-        is_race=FAULT,
     )
