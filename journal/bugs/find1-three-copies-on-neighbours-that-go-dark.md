@@ -22,4 +22,6 @@ None of these was built.
 
 **Cost.** A copy that is sent costs its taker a receipt, which a fetched one does not. The last batch of a backlog is often small, and is sent on too. The effect on a storm's p99 was not measured.
 
+The script showed the bug in 3 plays of 4 at `2e17df333`, and in none of 10 since.
+
 **Tests.** `testing/known/settled/tally6_a_storm_leaves_three_copies_and_reads_are_refused.py`, and `in_a_storm_a_live_write_is_sent_to_more_than_a_third_of_the_archives` in `holder/tests/overload.rs`.

@@ -14,4 +14,6 @@
 
 **Cost.** An archive keeps about 200 bytes for each announcement. The index is read only while a pledger is dark.
 
+The script showed the bug in 3 plays of 4 at `2e17df333`, and in none of 10 since.
+
 **Tests.** `testing/known/settled/tally7_no_live_copy_and_no_alert.py`, and `a_side_of_a_fork_that_only_dark_archives_have_is_below_three_though_live_ones_have_its_positions` in `testing/sim/src/shares/forks.rs`.
