@@ -1,6 +1,5 @@
 //! The command's end of its conversation with the node.
 
-use std::io;
 use std::ops::Range;
 
 use anyhow::{Result, ensure};
@@ -8,7 +7,7 @@ use blindmesh_table::{Listing, Mesh, Piece, Version};
 use indicatif::ProgressBar;
 
 use super::serve::{Ask, PAGE_FILES, Reply};
-use crate::local::{Failure, Receiver, Sender};
+use crate::local::{Failure, Receiver, Sender, cut};
 use crate::output;
 
 /// The node, for the length of one call.
@@ -16,6 +15,7 @@ pub struct Remote {
     pub asks: Sender,
     pub replies: Receiver<Reply>,
     pub shows_progress: bool,
+    pub is_of_a_period: bool,
 }
 
 impl Remote {
@@ -25,9 +25,16 @@ impl Remote {
         loop {
             match self.replies.expect()? {
                 Reply::Page(page) => files.extend(page),
-                Reply::Listed { is_listed, backlogged, with_losses, warnings, refusal } => {
+                Reply::Listed { is_listed, backlogged, with_losses, unsure, warnings, refusal } => {
+                    let is_of_a_period = self.is_of_a_period;
                     return Ok((
-                        is_listed.then_some(Listing { files, backlogged, with_losses }),
+                        is_listed.then_some(Listing {
+                            files,
+                            backlogged,
+                            with_losses,
+                            unsure,
+                            is_of_a_period,
+                        }),
                         warnings,
                         refusal,
                     ));
@@ -37,8 +44,8 @@ impl Remote {
         }
     }
 
-    pub fn ask(&mut self, ask: &Ask) -> io::Result<()> {
-        self.asks.message(ask).and_then(|()| self.asks.flush())
+    pub fn ask(&mut self, ask: &Ask) -> Result<()> {
+        self.asks.message(ask).and_then(|()| self.asks.flush()).map_err(cut)
     }
 }
 
