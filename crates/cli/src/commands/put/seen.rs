@@ -48,7 +48,8 @@ impl Seen {
     }
 
     fn new_table(&self, slots: u64) -> io::Result<Table> {
-        let file = tempfile::tempfile_in(&self.folder)?;
+        // A logger's user may be able to reach only the node's socket, and the temporary folder may be in memory.
+        let file = tempfile::tempfile_in(&self.folder).or_else(|_| tempfile::tempfile())?;
         file.set_len(slots * SLOT_BYTES).map(|()| Table { file, slots, len: 0 })
     }
 }
@@ -82,6 +83,11 @@ impl Table {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_user_who_cannot_write_to_the_nodes_folder_has_a_table_too() {
+        assert!(Seen::new("no/such/folder".into()).new_table(8).unwrap().insert(NonZeroU64::MIN).unwrap());
+    }
 
     #[test]
     fn no_name_is_forgotten_however_many_follow() {
