@@ -87,7 +87,7 @@ ends when the gateway has synced, or has imported a courier's file, and then sav
 - **`--watch-delete` does not wait for replication,** since plaintext would then lie on an offline gateway for days. Once a file is
   deleted its unsent parts have one copy, like anything that is `put`. If the card then rots, `saved_lost` is raised, and the file has a gap.
 - **Some histories of a logger's folder leave the same bytes.** [The page of limits](../docs/KNOWN-LIMITS.md#watched-folders) lists them.
-- **A database is copied whole on the card at each change,** within [an allowance](../docs/WATCHING.md#what-is-saved-and-when). One with a rollback journal is saved only if its logger pauses for as long as it takes to read it twice.
+- **A database is copied whole on the card at each change,** within an allowance of its own: 16 MiB at first, 4 MiB more in each `watch-finished-after`, and once for each `sync`. One with a rollback journal is saved only if its logger pauses for as long as it takes to read it twice.
   If one is moved out of the folder while its last commits are only in its `-wal` file, it stays as its last snapshot.
 - In a folder of many thousands of files, each look takes up at most 512 that are new or have changed, and the next follows at once. A file that is saved and at rest costs about 130 bytes of memory.
 - Rows that are written and truncated away between two scans are seen only [if the kernel tells of them in time](../docs/KNOWN-LIMITS.md#watched-folders). Never seen are the last rows of a file that leaves the folder while the gateway is off, or [does not have it open](../docs/WATCHING.md#when-a-file-is-moved).

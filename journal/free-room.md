@@ -27,4 +27,4 @@ The logger's part is a thirty-second of the card, and at most 16 MiB. An object 
 
 None of these was timed. The choice costs a `statvfs` for each object of 64 to 256 KiB, and up to 16 MiB of backlog on a full card.
 
-Copies that may not go, such as the last of something that the archives have lost, are counted as free too. So `free_bytes` can promise too much, and `make_way` has the last word.
+Copies that may not go, which are the last of something that the archives have lost, do not count as free. Parity does not count either, though it too makes way for a save.

@@ -10,6 +10,8 @@
 
 **Cause, from reading that commit.** `matching/checking.rs:246`: all files share one allowance. The stated limit covers only the large, busy file itself.
 
-**A fix to try.** Give each file an allowance, and let `sync` pass it.
+**Fix.** Each name has an allowance of its own (`watch/allowance.rs`). Each `sync` also gives a database one snapshot beyond that, so a large busy one is no longer passed over either.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** The allowance no longer bounds the sum. Ten busy files can each take 16 MiB at first and 4 MiB an hour, where they shared that. A monthly budget still bounds the radio. Each `sync` can cost one copy of each busy database on the card, and its changes on the radio.
+
+**Tests.** Its script in `testing/known/settled`, `one_file_spends_nothing_of_anothers` and `a_sync_gives_a_database_one_snapshot_beyond_its_allowance`.

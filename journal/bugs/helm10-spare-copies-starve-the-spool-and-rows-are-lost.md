@@ -10,6 +10,8 @@
 
 **Cause, from reading that commit.** Spare copies leave 64 MiB free for good (`store/src/store/room.rs:147`). The spool goes by free room, and does not have them make way (`frontends/src/watch/tracker/queue.rs:173`).
 
-**A fix to try.** Count spare copies as free, and call `make_way` first.
+**Fix.** The spool goes by [the one function for free room](../free-room.md), which counts spare copies, and has them make way for each block that it writes. So do a database's snapshots, and the rows that are kept between scans.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**Cost.** A `statvfs` for each 64 KiB that is spooled. A burst costs the gateway its oldest spare copies.
+
+**Test.** Its script in `testing/known/settled`.

@@ -69,7 +69,7 @@ impl Room {
     /// A disk that cannot say is left to refuse the write itself.
     pub fn free_bytes(&self) -> u64 {
         let driver = self.spares.as_ref().and_then(|it| it.driver.upgrade());
-        let spare_bytes = driver.map_or(0, |it| it.with_engine(|engine, _| engine.holdings().stored_bytes()));
+        let spare_bytes = driver.map_or(0, |it| it.with_engine(|engine, _| engine.holdings().spare_bytes()));
         self.unused_bytes().saturating_add(spare_bytes).saturating_sub(self.loggers_bytes())
     }
 
@@ -86,13 +86,18 @@ impl Room {
         }
     }
 
+    /// The same for the next bytes of something that has so many already. Only what is bulky is refused.
+    pub fn make_way_for_more(&self, so_far: u64, bytes: u64) -> io::Result<()> {
+        self.make_way(bytes)
+            .or_else(|error| if so_far + bytes > Self::BULKY_BYTES { Err(error) } else { Ok(()) })
+    }
+
     /// The same for a file whose whole size is known. No copy is dropped for one that could not fit anyway.
     pub fn claim(&self, bytes: u64) -> io::Result<()> {
-        match bytes {
-            ..=Self::BULKY_BYTES => self.make_way(bytes).or(Ok(())),
-            _ if bytes > self.free_bytes() => Err(no_room()),
-            _ => self.make_way(bytes),
+        if bytes > Self::BULKY_BYTES && bytes > self.free_bytes() {
+            return Err(no_room());
         }
+        self.make_way_for_more(0, bytes)
     }
 
     /// Like [`make_way`](Self::make_way), but it keeps no thread while it waits for a commit.

@@ -6,8 +6,8 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::path::Path;
 
+use blindmesh_node::Room;
 use blindmesh_platform::files::{is_locked, is_locked_to_write};
 use blindmesh_seal::{leaving_no_plaintext, saturating_usize};
 
@@ -207,16 +207,16 @@ pub fn is_being_made(folder: &Folder, name: &str, file: &Source) -> io::Result<b
 }
 
 impl Database<'_> {
-    /// `None` if the logger was in the way each time. The copy is kept in `scratch`.
-    pub fn snapshot(&self, scratch: &Path) -> io::Result<Option<Snapshot>> {
-        (0..ATTEMPTS).find_map(|_| self.try_snapshot(scratch).transpose()).transpose()
+    /// `None` if the logger was in the way each time. The copy is kept in that room.
+    pub fn snapshot(&self, room: &Room) -> io::Result<Option<Snapshot>> {
+        (0..ATTEMPTS).find_map(|_| self.try_snapshot(room).transpose()).transpose()
     }
 
-    fn try_snapshot(&self, scratch: &Path) -> io::Result<Option<Snapshot>> {
+    fn try_snapshot(&self, room: &Room) -> io::Result<Option<Snapshot>> {
         let (stamp, header) = (Stamp::of(self.file)?, self.file.read(0, HEADER_BYTES)?);
         let snapshot = match self.wal(&header)? {
-            Some(wal) => self.with_wal(wal, scratch),
-            None => self.alone(stamp, &header, scratch),
+            Some(wal) => self.with_wal(wal, room),
+            None => self.alone(stamp, &header, room),
         }?;
         if snapshot.is_none() || !self.sides.are_beside(stamp)? {
             return Ok(None);
@@ -246,11 +246,11 @@ impl Database<'_> {
     }
 
     /// A commit overwrites pages in place, so none may overlap the copying.
-    fn alone(&self, stamp: Stamp, header: &[u8], scratch: &Path) -> io::Result<Option<Snapshot>> {
+    fn alone(&self, stamp: Stamp, header: &[u8], room: &Room) -> io::Result<Option<Snapshot>> {
         if self.is_in_mid_commit(header)? || stamp.len < claimed_len(header) && !self.is_long_still {
             return Ok(None);
         }
-        let (mut copy, mut hashes) = (Copy::begin(scratch)?, [[0; 32]; 2]);
+        let (mut copy, mut hashes) = (Copy::begin(room, stamp.len)?, [[0; 32]; 2]);
         // A file's times can be too coarse to show a commit, so it is read twice.
         for (pass, hash) in hashes.iter_mut().enumerate() {
             for offset in (0..stamp.len).step_by(saturating_usize(BLOCK_BYTES)) {
@@ -300,15 +300,16 @@ impl Database<'_> {
 
     /// Commits only add to the log. So the copy is spoilt only if a checkpoint brings a later one into the file, or if
     /// the log is begun again.
-    fn with_wal(&self, mut wal: Wal, scratch: &Path) -> io::Result<Option<Snapshot>> {
+    fn with_wal(&self, mut wal: Wal, room: &Room) -> io::Result<Option<Snapshot>> {
         let file_len = Stamp::of(self.file)?.len;
         let Committed { offsets, pages } = wal.committed()?;
-        let (page_bytes, mut copy) = (wal.page_bytes, Copy::begin(scratch)?);
+        let page_bytes = wal.page_bytes;
         let len = pages.map_or(file_len, |pages| u64::from(pages) * page_bytes);
         // A log is the logger's to write, and could claim any number of pages.
         if len > Stamp::of(self.file)?.len + wal.next + BLOCK_BYTES {
             return Ok(None);
         }
+        let mut copy = Copy::begin(room, len)?;
         for start in (0..len).step_by(saturating_usize(BLOCK_BYTES)) {
             let size = BLOCK_BYTES.min(len - start);
             let mut block = self.file.read(start, size)?;

@@ -5,7 +5,8 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
-use std::path::{Path, PathBuf};
+
+use blindmesh_node::Room;
 
 use super::cursors::{Cursors, Origin};
 use super::fingerprint::Fingerprint;
@@ -43,7 +44,7 @@ pub struct Remnants {
     all: BTreeMap<u64, Box<Remnant>>,
     in_memory_bytes: u64,
     spool: Spool,
-    folder: PathBuf,
+    room: Room,
 }
 
 impl Remnant {
@@ -74,9 +75,9 @@ impl Ending {
 }
 
 impl Remnants {
-    /// Its spool is to be in this folder.
-    pub fn new(folder: &Path) -> Self {
-        Self { all: BTreeMap::new(), in_memory_bytes: 0, spool: Spool::default(), folder: folder.to_owned() }
+    /// Its spool is to be in this room.
+    pub fn new(room: Room) -> Self {
+        Self { all: BTreeMap::new(), in_memory_bytes: 0, spool: Spool::default(), room }
     }
 
     pub fn get(&self, number: u64) -> Option<&Remnant> {
@@ -116,7 +117,7 @@ impl Remnants {
         let (ending, reader) = (ending()?, |from| PieceReader::new(Bytes::In(file.clone()), from, to));
         let copy = match last {
             Some(Remnant { to: so_far, copy: Bytes::Spooled(mut copy), .. }) => {
-                self.spool.add(reader(so_far), &self.folder)?.map(|more| {
+                self.spool.add(reader(so_far), &self.room)?.map(|more| {
                     copy.append(&more);
                     Bytes::Spooled(copy)
                 })
@@ -131,7 +132,7 @@ impl Remnants {
     /// A copy of so many bytes, or `None` if their file has changed.
     pub fn copy(&mut self, mut reader: PieceReader, len: u64) -> io::Result<Option<Bytes>> {
         if len > MEMORY_BYTES / 4 || self.in_memory_bytes + len > MEMORY_BYTES {
-            return Ok(self.spool.add(reader, &self.folder)?.map(Bytes::Spooled));
+            return Ok(self.spool.add(reader, &self.room)?.map(Bytes::Spooled));
         }
         let mut bytes = Vec::with_capacity(blindmesh_seal::saturating_usize(len));
         while !reader.is_done() {

@@ -14,6 +14,8 @@ pub struct Missed(VecDeque<(String, &'static str, Instant)>);
 
 impl Missed {
     pub const COMMITS: &str = "the database was deleted with rows changed, perhaps in the midst of a commit, so its last commits are not saved";
+    pub const ROOM: &str =
+        "it was deleted before it could be saved, and its logger needed the room, so it is lost";
     pub const ROWS: &str = "it was begun again, or went, before its last rows could be packed. They are not saved, unless it was copied first";
     pub const STATE: &str =
         "it was overwritten before it could be packed, so one of its versions is not saved";

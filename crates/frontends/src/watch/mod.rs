@@ -10,6 +10,7 @@
 //! The folder is polled, since loggers write to cards and shares that send no notifications. Where the kernel does send
 //! them, a log's new rows are kept at once, until the next scan saves them.
 
+mod allowance;
 mod asked;
 mod cards;
 mod claimed;
@@ -266,7 +267,9 @@ pub fn stand_down(node: &Node) {
 
 fn open_tracker(node: &Node, options: Options, at_start: OutboxMarks) -> io::Result<Tracker> {
     let surroundings = Surroundings { own_folders: own_folders(node), ..Surroundings::default() };
-    Tracker::open(&state_dir(node), options, at_start, surroundings)
+    let mut tracker = Tracker::open(&state_dir(node), options, at_start, surroundings)?;
+    node.saver().iter().for_each(|it| tracker.share_room(&it.room()));
+    Ok(tracker)
 }
 
 /// The folders that were last watched, if any ever were.

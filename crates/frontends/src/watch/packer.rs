@@ -96,6 +96,10 @@ impl Packer {
                 Err(Error::File(error)) if !is_silence(&error) => {
                     self.end(piece, Packed::Unreadable(Some(Error::File(error).to_string())));
                 }
+                Err(Error::Node(error @ blindmesh_node::Error::NoRoom { least_bytes })) => {
+                    piece.unfit_bytes = Some(least_bytes);
+                    self.end(piece, Packed::Failed(Error::Node(error).to_string()));
+                }
                 Err(error) => self.end(piece, Packed::Failed(error.to_string())),
             }
         }
@@ -103,6 +107,12 @@ impl Packer {
 
     /// `None` if its bytes are no longer those that the look saw.
     async fn pack(&self, piece: &mut Piece, turn: &tokio::sync::Mutex<()>) -> Result<Option<Saving>, Error> {
+        // Each try would fill the card again, and wear it.
+        if let Some(least_bytes) =
+            piece.unfit_bytes.filter(|&it| it > self.node.saver().map_or(0, |it| it.room().free_bytes()))
+        {
+            return Err(blindmesh_node::Error::NoRoom { least_bytes }.into());
+        }
         let meta = piece.meta(&self.node.digest_key());
         let upload = self.node.upload()?;
         let upload = if piece.is_hurried { upload.hurried() } else { upload };

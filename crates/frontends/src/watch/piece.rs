@@ -42,6 +42,8 @@ pub struct Piece {
     pub(super) is_of_a_log: bool,
     /// Whether earlier runs have ended before they could pack it, so that this one is to be quick about it.
     pub(super) is_hurried: bool,
+    /// The least room that it takes once it is packed, if a try has found too little.
+    pub(super) unfit_bytes: Option<u64>,
     /// Whether its size was taken from the allowance.
     pub(super) is_on_allowance: bool,
     /// Since when its file has had something to save.

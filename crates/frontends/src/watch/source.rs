@@ -2,10 +2,10 @@
 
 use std::fs::File;
 use std::io::{self, Write};
-use std::path::Path;
 use std::sync::Arc;
 
-use blindmesh_platform::files::{FileExt, Stat, has_a_writer, open_without_following};
+use blindmesh_node::Room;
+use blindmesh_platform::files::{FileExt, Stat, free_bytes_beside, has_a_writer, open_without_following};
 use blindmesh_seal::{Entropy, OsEntropy, leaving_no_plaintext, saturating_usize};
 use chacha20::ChaCha20;
 use chacha20::cipher::{KeyIvInit, StreamCipher, StreamCipherSeek};
@@ -90,6 +90,13 @@ impl Source {
         self.with(Stat::of)
     }
 
+    /// Whether its logger has deleted it, and their card could not take another like it for as long as it is open.
+    pub fn keeps_its_loggers_room(&self) -> bool {
+        let is_in_the_way =
+            |it: Stat| it.links == 0 && self.with(free_bytes_beside).is_ok_and(|free| free < it.len);
+        !self.is_private() && self.stat().is_ok_and(is_in_the_way)
+    }
+
     /// `None` if the kernel will not say.
     pub fn has_a_writer(&self) -> Option<bool> {
         self.with(has_a_writer).ok()
@@ -136,10 +143,12 @@ impl Drop for Open {
 }
 
 impl Copy {
-    pub fn begin(folder: &Path) -> io::Result<Self> {
+    /// Fails unless there is room for so many bytes.
+    pub fn begin(room: &Room, bytes: u64) -> io::Result<Self> {
+        room.claim(bytes)?;
         let mut key = [0; 32];
         OsEntropy.fill(&mut key);
-        Ok(Self { file: tempfile::tempfile_in(folder)?, key, len: 0 })
+        Ok(Self { file: tempfile::tempfile_in(room.folder())?, key, len: 0 })
     }
 
     pub fn add(&mut self, mut bytes: Vec<u8>) -> io::Result<()> {

@@ -6,8 +6,8 @@
 use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
-use std::path::Path;
 
+use blindmesh_node::Room;
 use blindmesh_seal::leaving_no_plaintext;
 
 use super::piece::PieceReader;
@@ -36,14 +36,15 @@ struct Stretch {
 
 impl Spool {
     /// `None` if its file no longer has the piece.
-    pub fn add(&mut self, mut reader: PieceReader, folder: &Path) -> io::Result<Option<Spooled>> {
+    pub fn add(&mut self, mut reader: PieceReader, room: &Room) -> io::Result<Option<Spooled>> {
         let (file, start) = match self.0.take().filter(|(_, len)| *len < FILE_BYTES) {
             Some(last) => last,
-            None => (Copy::begin(folder)?.finish(), 0),
+            None => (Copy::begin(room, 0)?.finish(), 0),
         };
         let (mut end, mut checksum) = (start, 0);
         while !reader.is_done() {
             let Some(bytes) = reader.next_block()? else { return Ok(None) };
+            room.make_way_for_more(end - start, bytes.len() as u64)?;
             checksum = checksum_after(checksum, &bytes);
             end = file.add_at(end, bytes)?;
         }

@@ -22,6 +22,10 @@ impl Deref for Holdings<'_> {
 
 #[allow(missing_docs, reason = "each is the store's method of the same name")]
 impl Holdings<'_> {
+    pub fn spare_bytes(&mut self) -> u64 {
+        self.0.spare_bytes()
+    }
+
     pub fn batch(&mut self, batch: &BatchRef) -> Result<Batch> {
         self.0.batch(batch)
     }

@@ -81,6 +81,19 @@ impl Store {
         std::mem::take(&mut self.spared.wants_proof)
     }
 
+    /// How much could be dropped for a save. A segment that cannot be looked into just now does not count.
+    pub fn spare_bytes(&mut self) -> u64 {
+        let sizes = self.segments.extents().iter().map(|(&name, it)| (name, it.size + it.large_bytes));
+        let mut sizes = Vec::from_iter(sizes.filter(|_| self.options.is_spare));
+        if !self.spared.needs.last_copies.is_empty() {
+            sizes.retain(|&(segment, _)| {
+                let is_active = self.segments.active_name() == Some(segment);
+                self.need_of(segment, is_active).is_ok_and(|it| it.yields_to(Pressure::Save))
+            });
+        }
+        sizes.into_iter().map(|(_, bytes)| bytes).sum()
+    }
+
     /// The oldest of the least needed segments that may go for this reason.
     pub(super) fn least_needed(&mut self, pressure: Pressure) -> Result<Option<LogName>> {
         let (mut least, mut has_unconfirmed) = (None::<(Need, LogName)>, false);

@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io;
 use std::path::Path;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use blindmesh_node::RowTime;
 use blindmesh_platform::files::{Stat, is_in_memory};
@@ -25,44 +25,6 @@ use crate::watch::tables::Tables;
 /// The most snapshots that one scan takes, since each is an open file until it is saved.
 const MAX_SNAPSHOTS: usize = 32;
 const SECTOR_BYTES: u64 = 512;
-/// The allowance is this at first, and at most.
-const MOST_ALLOWANCE: f64 = (16 << 20) as f64;
-/// It gains this much in the time that it takes a file to be finished.
-const REFILL: f64 = (4 << 20) as f64;
-
-/// A delta counts for at least this much, and for this fraction of its file, since the card has to read or copy all of that.
-const LEAST_CHARGE: u64 = 64 << 10;
-const CHARGED_FRACTION: u64 = 16;
-
-/// How much may be saved of files that never rest, and are changed in place. Without a limit, a busy database would be
-/// copied and sent at every look.
-#[derive(Default)]
-pub struct Allowance {
-    spent_bytes: f64,
-    refilled_at: Option<Instant>,
-}
-
-impl Allowance {
-    pub fn refill(&mut self, now: Instant, finished_after: Duration) {
-        let passed = self.refilled_at.replace(now).map_or(Duration::ZERO, |then| now - then);
-        // `max` gives zero too if no time has passed and none is needed.
-        self.spent_bytes = (self.spent_bytes - REFILL * passed.div_duration_f64(finished_after)).max(0.0);
-    }
-
-    pub fn is_left(&self) -> bool {
-        self.spent_bytes < MOST_ALLOWANCE
-    }
-
-    /// Gives back what a piece of this size turned out not to need.
-    pub fn refund(&mut self, size: u64, copied_bytes: u64) {
-        let least = LEAST_CHARGE.max(size / CHARGED_FRACTION);
-        self.spent_bytes = (self.spent_bytes - copied_bytes.min(size.saturating_sub(least)) as f64).max(0.0);
-    }
-
-    pub fn spend(&mut self, bytes: u64) {
-        self.spent_bytes += bytes as f64;
-    }
-}
 
 impl Scan<'_> {
     /// Says true, and leaves `found` nothing to save, if it is too soon to tell.
@@ -198,7 +160,9 @@ impl Scan<'_> {
             outline => outline,
         };
         let tables = match &cursor.tables {
-            None if snapshot_len == Some(cursor.saved.len) => Tables::listing(&file, self.scratch, None)?,
+            None if snapshot_len == Some(cursor.saved.len) => {
+                Tables::listing(&file, self.room.folder(), None)?
+            }
             tables => tables.clone(),
         };
         // A write that adds nothing must still be the latest under its name, which another disk may have used.
@@ -281,15 +245,23 @@ impl Scan<'_> {
         let is_at_rest = found.holds_still() && !self.sides.wals.contains(name);
         if self.snapshots == MAX_SNAPSHOTS
             || self.queue.has_enough_of(name, found)
-            || !(is_at_rest || self.has_allowance || found.is_overdue())
+            || !(is_at_rest || self.allowances.allows_a_snapshot(name) || found.is_overdue())
         {
             return Ok(None);
         }
         self.snapshots += 1;
         let database = self.database(name, file, found, cursor)?;
-        let mut snapshot = database.snapshot(self.scratch)?;
+        let mut snapshot = match database.snapshot(self.room) {
+            Err(error) if error.kind() == io::ErrorKind::StorageFull && file.keeps_its_loggers_room() => {
+                self.missed.note(name, Missed::ROOM, self.now);
+                self.handles.close(number);
+                found.departed = None;
+                return Ok(None);
+            }
+            taken => taken?,
+        };
         if let Some(doubtful) = snapshot.as_ref().filter(|it| it.may_be_torn)
-            && !cursor.has_all_its_rows_in(&doubtful.source, self.scratch)?
+            && !cursor.has_all_its_rows_in(&doubtful.source, self.room.folder())?
         {
             if database.sides.is_deleted() {
                 self.missed.note(name, Missed::COMMITS, self.now);

@@ -45,7 +45,7 @@ impl Scan<'_> {
         let has_every_row = match (&found.to_save, &old.tables) {
             // One that is made again with just the same rows may be another dry day.
             (ToSave::Snapshot(new), Some(tables)) => {
-                tables.are_in(&new.source, self.scratch)?
+                tables.are_in(&new.source, self.room.folder())?
                     && !(old.is_gone && tables.are_all_of(&new.source)?)
             }
             _ => false,

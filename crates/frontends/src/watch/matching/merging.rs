@@ -230,7 +230,7 @@ impl Scan<'_> {
             let from = (range.end + header).checked_sub(cursor.saved.len);
             // A file that begins with another is its copy or its twin, which `following` tells apart.
             let Some(from) = from.filter(|&from| from > header && range.contains(&from)) else { continue };
-            let mut copy = Copy::begin(self.scratch)?;
+            let mut copy = Copy::begin(self.room, header + end - from)?;
             copy.add(headings)?;
             for offset in (from..end).step_by(saturating_usize(BLOCK_BYTES)) {
                 copy.add(other.read(offset, BLOCK_BYTES.min(end - offset))?)?;

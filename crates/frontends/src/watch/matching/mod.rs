@@ -19,16 +19,16 @@ mod remnants;
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::io;
 use std::ops::Range;
-use std::path::Path;
 use std::time::Instant;
 
+use blindmesh_node::Room;
 use blindmesh_seal::{Displaces, Entropy};
 
-pub use self::checking::Allowance;
 use self::following::Move;
 use self::labels::Label;
 use self::merging::carry_long_parts;
 use super::Options;
+use super::allowance::Allowances;
 use super::cards::Folder;
 use super::cursors::{Cursor, Cursors, Merge, NameHash, Origin, hash_name};
 use super::files::Stamp;
@@ -68,7 +68,7 @@ pub struct Scan<'a> {
     pub folder: &'a Folder,
     pub options: &'a Options,
     /// Where snapshots are kept.
-    pub scratch: &'a Path,
+    pub room: &'a Room,
     pub presence: &'a Presence,
     pub sides: &'a SideFiles,
     pub queue: &'a Queue,
@@ -81,7 +81,7 @@ pub struct Scan<'a> {
     pub now: Instant,
     /// The uptime over all starts, from this one until now.
     pub uptime_s: Range<u32>,
-    pub has_allowance: bool,
+    pub allowances: &'a Allowances,
     /// Whether some files were left for the next scan.
     pub is_partial: bool,
     /// Whether a card is silent, or a folder could not be read. Any file that is missing may be there.

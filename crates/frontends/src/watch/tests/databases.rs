@@ -185,6 +185,23 @@ fn a_busy_database_is_sent_only_as_often_as_the_allowance_lasts() {
 }
 
 #[test]
+fn a_sync_gives_a_database_one_snapshot_beyond_its_allowance() {
+    let mut logger = Logger::new();
+    let mut sqlite = logger.database(MODES[0]);
+    let mut commit = |logger: &mut Logger| {
+        sqlite.run(COMMIT);
+        logger.round()
+    };
+    (0..200).for_each(|_| _ = commit(&mut logger));
+    assert!(logger.commits("a.db") < 200);
+    logger.tracker.note_asked(logger.now);
+    commit(&mut logger);
+    assert_eq!(logger.commits("a.db"), 201);
+    commit(&mut logger);
+    assert_eq!(logger.commits("a.db"), 201);
+}
+
+#[test]
 fn a_database_that_is_closed_and_moved_or_deleted_stays_listed_once_beside_the_next() {
     for to in [Some("old.db"), Some("../away.db"), None] {
         let mut logger = Logger::with(|options| options.delete = to.is_none());

@@ -177,7 +177,7 @@ impl Tracker {
         let Some(to) = from.extend(&snapshot, len)?.filter(|to| to.len > from.len) else { return Ok(None) };
         let is_on_allowance = !found.holds_still() || self.sides.wals.contains(name);
         if is_on_allowance {
-            self.allowance.spend(len);
+            self.allowances.spend(name, len);
         }
         let outline = Outline::of_database(&snapshot)?;
         let tables = Tables::listing(&snapshot, &self.state, cursor.tables.as_ref())?;
@@ -218,7 +218,7 @@ impl Tracker {
             // Both ends of that were rounded down.
             has_waited: Duration::from_secs(waited_s.saturating_sub(1).into())
                 >= self.options.finished_after.max(Duration::from_secs(1)),
-            has_allowance: self.allowance.is_left(),
+            has_allowance: self.allowances.is_left(name),
         };
         let (Cut { end, is_rows, ends_a_line, only_grows }, Uncut { shape, tail, .. }) =
             (uncut.cut()?, &uncut);
@@ -269,7 +269,7 @@ impl Tracker {
         let Some(to) = to.filter(|_| now == found.stamp || has_only_grown) else { return Ok(None) };
         let is_on_allowance = !only_grows && !found.holds_still() && !is_new_in_a_log;
         if is_on_allowance {
-            self.allowance.spend(end - from.len);
+            self.allowances.spend(name, end - from.len);
         }
         // A last line that only had to wait is no sign that the logger adds to the file.
         let is_added = ends_a_line || !is_rows || *tail == Tail::Grown;
@@ -352,6 +352,7 @@ impl Tracker {
             is_on_allowance: false,
             waiting_since: found.waiting_since(),
             copied_bytes: 0,
+            unfit_bytes: None,
             displaces: cursor.displaces(),
             anchor: cursor.anchor_for(from.len),
             warrant: self.warrant(name, number, cursor),

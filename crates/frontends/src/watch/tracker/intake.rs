@@ -127,6 +127,7 @@ impl Tracker {
     /// Notes that a `sync` wants whatever was written before the next look, even if no stamp shows it.
     pub(in crate::watch) fn note_asked(&mut self, now: Instant) {
         self.asked_at = Some(now);
+        self.allowances.note_asked();
     }
 
     fn doubt_stamps(&mut self) {

@@ -19,6 +19,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use blindmesh_node::OutboxMarks;
+use blindmesh_node::Room;
 use blindmesh_platform::files::Writes;
 use blindmesh_seal::{Displaces, Entropy, OsEntropy};
 
@@ -26,6 +27,7 @@ use self::cutting::WallClock;
 pub(super) use self::left::Left;
 use self::proof::Proof;
 pub(super) use self::queue::Queue;
+use super::allowance::Allowances;
 use super::cards::{Folder, is_silence};
 use super::cursors::resting::{Key, key_of};
 use super::cursors::{Cursor, Cursors, Fsync, NameHash, Offered};
@@ -33,7 +35,7 @@ use super::files::Listed;
 use super::found::{Found, ToSave};
 use super::handles::Handles;
 use super::kept::Remnants;
-use super::matching::{Allowance, Matcher, Scan};
+use super::matching::{Matcher, Scan};
 use super::missed::Missed;
 use super::piece::{Bytes, Piece};
 use super::policy::Kind;
@@ -82,13 +84,15 @@ impl Default for Surroundings {
 pub struct Tracker {
     options: Options,
     state: PathBuf,
+    /// That of its own folder, for the spool and snapshots.
+    room: Room,
     cursors: Cursors,
     presence: Presence,
     folder: Folder,
     handles: Handles,
     sides: SideFiles,
     proof: Proof,
-    allowance: Allowance,
+    allowances: Allowances,
     rereading: Rereading,
     clock: WallClock,
     uptime: Uptime,
@@ -151,16 +155,17 @@ impl Tracker {
             folder: Folder::new(&options),
             options,
             state: state.to_owned(),
+            room: Room::alone(state),
             cursors,
             presence,
             handles: Handles::default(),
             sides: SideFiles::default(),
             proof: Proof::new(outbox),
-            allowance: Allowance::default(),
+            allowances: Allowances::default(),
             rereading: Rereading::default(),
             clock: WallClock::default(),
             uptime: Uptime::load(state),
-            remnants: Remnants::new(state),
+            remnants: Remnants::new(Room::alone(state)),
             writes: None,
             has_hurried: false,
             left_alone: 0,
@@ -248,7 +253,7 @@ impl Tracker {
 
     fn note_durable(&mut self, piece: &Piece) {
         if piece.is_on_allowance {
-            self.allowance.refund(piece.size(), piece.copied_bytes);
+            self.allowances.refund(&piece.name, piece.size(), piece.copied_bytes);
         }
         // A power cut that took back both a cursor and its file, on a share, would leave no sign that rows had gone.
         if piece.size() > 0 {
@@ -341,6 +346,7 @@ impl Tracker {
                 is_on_allowance: false,
                 waiting_since: None,
                 copied_bytes: 0,
+                unfit_bytes: None,
                 displaces: rows.displaces.unwrap_or(Displaces::Log),
                 anchor: cursor.anchor_for(rows.from.len),
                 warrant: self.warrant(name, number, cursor).filter(|_| !is_renamed),
@@ -463,11 +469,11 @@ impl Tracker {
         }
         self.missed.forget_old(now);
         self.rereading.give_turns(self.found.values_mut(), now);
-        self.allowance.refill(now, self.options.finished_after);
+        self.allowances.refill(now, self.options.finished_after);
         let mut scan = Scan {
             folder: &self.folder,
             options: &self.options,
-            scratch: &self.state,
+            room: &self.room,
             presence: &self.presence,
             sides: &self.sides,
             queue: &self.queue,
@@ -479,7 +485,7 @@ impl Tracker {
             uptime_s: self.uptime.earlier_s()..self.uptime.seconds(now),
             entropy: &mut *self.entropy,
             now,
-            has_allowance: self.allowance.is_left(),
+            allowances: &self.allowances,
             is_partial: self.has_deferred,
             may_lack_files: has_failed,
             has_displaced: false,

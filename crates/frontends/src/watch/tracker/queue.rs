@@ -7,12 +7,13 @@ use std::collections::{HashSet, VecDeque};
 use std::ops::Range;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use blindmesh_platform::files::free_bytes;
+use blindmesh_node::Room;
 use blindmesh_seal::{Displaces, Priority};
 
 use super::Tracker;
 use crate::watch::cursors::{Cursor, Progress, hash_name};
 use crate::watch::found::Found;
+use crate::watch::kept::Remnants;
 use crate::watch::missed::Missed;
 use crate::watch::piece::{Bytes, MAX_PART_BYTES, Piece};
 use crate::watch::round::Packed;
@@ -124,6 +125,12 @@ impl Waiting {
 }
 
 impl Tracker {
+    /// Has this node's spare copies make way for the spool and for snapshots. It blocks.
+    pub(in crate::watch) fn share_room(&mut self, node: &Room) {
+        self.room = node.at(&self.state);
+        self.remnants = Remnants::new(self.room.clone());
+    }
+
     /// Parts a scan's pieces into those that take no time to pack, and those that are to wait.
     pub(in crate::watch) fn sort_out(&self, pieces: Vec<Piece>) -> (Vec<Piece>, Vec<Piece>) {
         let mut by_size = Vec::from_iter(&pieces);
@@ -168,8 +175,8 @@ impl Tracker {
             let total = copied_bytes + piece.size();
             let has_room = piece.size() <= LONGEST_COPY_BYTES
                 && total <= self.most_spooled_bytes
-                && free_bytes(&self.state).is_ok_and(|free| free > total + piece.size());
-            match (is_wanted && has_room).then(|| self.queue.spool.add(piece.reader(), &self.state)) {
+                && self.room.free_bytes() > total + piece.size();
+            match (is_wanted && has_room).then(|| self.queue.spool.add(piece.reader(), &self.room)) {
                 Some(Ok(Some(bytes))) => (piece.bytes, copied_bytes) = (Bytes::Spooled(bytes), total),
                 Some(Ok(None)) => continue,
                 _ if is_a_snapshot => continue,
@@ -252,9 +259,15 @@ impl Tracker {
                         self.cursors.update_where(|it| it.awaits(&piece), |it| it.durable_forerunner = None);
                     }
                 }
+                Packed::Failed(_) if matches!(&piece.bytes, Bytes::In(it) if it.keeps_its_loggers_room()) => {
+                    self.give_up(at, now);
+                    self.handles.close(piece.number);
+                    self.missed.note(&piece.name, Missed::ROOM, now);
+                }
                 Packed::Failed(fault) => {
                     let waiting = &mut self.queue.waiting[at];
                     (waiting.is_with_the_packer, waiting.fault) = (false, Some(fault));
+                    waiting.piece.unfit_bytes = piece.unfit_bytes;
                 }
                 Packed::Unreadable(error) => {
                     self.give_up(at, now);

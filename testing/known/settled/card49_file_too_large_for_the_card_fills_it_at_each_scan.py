@@ -3,12 +3,15 @@ byte free, so unrelated `put`s and the logger's own writes fail now and then. De
 nothing: the gateway keeps it open, so its room is never freed, the filling goes on, and `sync` exits 3 until a restart.
 
 Right: the rest goes on, and once the film is deleted the alert ends and its room comes back. With --control the film is small.
+With --database it is a database, whose snapshot does not fit.
 """
 
 # Play: 60 s, steady
 
 import os
 import shutil
+import sqlite3
+import sys
 import time
 
 from ..mesh import Mesh, alerts
@@ -20,7 +23,13 @@ with Mesh() as mesh:
     shutil.copytree(gauge.dir, card / "node", ignore=shutil.ignore_patterns("*sock*"))
     gauge.dir, logger = card / "node", card / "logger"
     logger.mkdir()
-    (logger / "film.mp4").write_bytes(os.urandom((70 if FAULT else 10) << 20))
+    film = os.urandom((70 if FAULT else 10) << 20)
+    if "--database" in sys.argv:
+        database = sqlite3.connect(logger / "film.mp4", isolation_level=None)
+        database.execute("create table frames as select ?", (film,))
+        database.close()
+    else:
+        (logger / "film.mp4").write_bytes(film)
     gauge.start("--watch", logger, "--watch-interval", "1s")
     until(lambda: "watch_unsaved" in alerts(gauge) or gauge.call("sync", check=False).returncode == 0, "no scan ends")
     refused, tries, end = 0, 0, time.monotonic() + 10
