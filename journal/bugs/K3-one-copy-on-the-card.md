@@ -22,12 +22,31 @@ To close the window, write the parity as a node stops, and soon after each save.
 
 ## One bit, from the moment of the save
 
-Status: current
-
 Parity as the node stops would have left a running node's ten minutes open, and cost each `put` another reading of its file. So we built the second option after all (`store/outbox/bits.rs`).
 A CRC is linear, so its difference names the one bit that would explain it. A record had a CRC already, and a large body's is now saved in its record. Other damage passes for one bit in about 1 of 2,000 records of 256 KiB, so a mended object must have its id again.
 A search by the body's own hash tree would have needed no new field, but takes half a million hashes for each damaged group, whether or not it is one bit.
 
 **Cost.** Four bytes on the card for each large file, a CRC over it as it is written, and nothing on the radio. Tests that provoke a loss now flip two bits.
 
-**What is left** is a limit: a bad sector in a file that has no parity yet. Covering that takes a second sector and fsync before each save is confirmed.
+**What that left** was a bad sector in a file that has no parity yet: for ten minutes, and for good on a gateway that only runs `put` and `export`.
+
+## Parity within seconds, and as a gateway stops
+
+Status: current
+
+A gateway now gives parity to what it has saved once that has waited ten seconds, and to all that is new as it stops (`node/src/save/protecting.rs`). A lone `put` is a node that stops, so its files have parity before it exits.
+
+| Option | |
+|---|---|
+| Parity before each save is confirmed | It closes the window. But each row would cost 17 kB and a second fsync, though most leave within seconds. Not built. |
+| Only when a log has grown by an eighth | It bounds the wear, but leaves a small file in a long log bare for ten minutes. Not built. |
+| **Ten seconds after a save, at most once a minute** | Chosen. What the link takes in time costs nothing. |
+
+Rows that are held for gathering start no such round. They are replaced again and again, and their logger still has them. They get parity with the next round, or [before their original is deleted](lim9-deleting-unsent-files-leaves-one-copy.md).
+
+**Cost.** With no link and steady saves, a log's parity is written anew once a minute, and not every ten: 17 to 270 kB and an fsync each time. A stop, and so a lone `put`, takes one more reading of what it saved, and an fsync for each file of the outbox that it wrote.
+Tests that provoke a loss now take the damaged file's parity away too.
+
+**What is left** is a sector that goes bad in the first ten seconds, or the first minute under steady saves. If the power goes in that time, it lasts until a minute after the next start. A card with less than 32 MiB free gets no parity, and a laptop still waits ten minutes.
+
+**Test.** `K3_bad_sector_loses_what_was_just_saved.py` in `testing/known/settled`. The script in `bugs` shows what is left, and is expected to fail.

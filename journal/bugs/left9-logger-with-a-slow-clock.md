@@ -6,8 +6,11 @@
 
 **Cause.** An old date is taken for a replay.
 
-**Fix.** A well-signed request that is too old raises `cannot_accept`, which reaches the office, until one comes in time. The upload is still refused, and that is a stated limit.
+**Fix.** A well-signed request that is too old raises `cannot_accept`, which reaches the office, until one comes in time. The upload is still refused, so the bug is open.
 
 **Also weighed.** The gateway could take any date that is later than the newest that it has taken. It would have to store that before each answer, and a wiped or restored card would then take every replay.
 
-**Test.** Its script in `testing/known/settled`.
+**Weighed later, and not built.** With nothing stored, a gateway could take an old request once if it is dated after the gateway's own start, since no earlier run could have seen it. That would serve a logger that has drifted, from as long after each start as it is slow.
+But a gateway takes any date that is too late, since its own clock may be slow. Such a request could then be replayed after a restart, long after its date.
+
+**Test.** Its script in `testing/known/settled` checks the alert. The one in `bugs` wants the upload saved, and is expected to fail.

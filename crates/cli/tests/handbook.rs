@@ -101,7 +101,7 @@ ben$ ! blindmesh get --stale gauge-1/flood.raw",
 #[test]
 fn the_cure_for_a_failing_card_keeps_all_that_is_intact_on_a_busy_replacement() {
     let rot = r#"<!-- gauge-1$ systemctl stop blindmesh && head -c 300000 /dev/urandom | blindmesh put --name rots.bin - -->
-<!-- gauge-1$ dd if=/dev/zero of="$(ls -S /var/lib/blindmesh/data/outbox/* | head -1)" bs=1000 seek=200 count=1 conv=notrunc -->
+<!-- gauge-1$ rm -f /var/lib/blindmesh/data/outbox/parity-* && dd if=/dev/zero of="$(ls -S /var/lib/blindmesh/data/outbox/* | head -1)" bs=1000 seek=200 count=1 conv=notrunc -->
 <!-- gauge-1$ systemctl start blindmesh && ! blindmesh sync --allow-held-back -->
 ```console
 gauge-1$ blindmesh status --json

@@ -247,6 +247,7 @@ fn a_file_whose_part_rots_before_it_is_sent_is_saved_again() -> Result<()> {
     site.gateway().wait_for("the next", |status| status.objects.unreplicated == 2)?;
     let outbox = files_under(&site.gateway().data_dir().join("outbox"));
     let part = outbox.into_iter().max_by_key(|path| path.metadata().unwrap().len()).unwrap();
+    blindmesh_lab::harness::lose_parity(&part);
     File::options().write(true).open(part)?.write_all_at(b"rotten", 500_000)?;
 
     site.fleet.start_all()?;

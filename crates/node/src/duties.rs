@@ -13,6 +13,7 @@ use crate::driver::Driver;
 use crate::local_store::LocalStore;
 use crate::read::LazyReader;
 use crate::roster_copy::RosterCopy;
+use crate::save::protect_from;
 use crate::verify::SmallFiles;
 use crate::{Role, Saver, blocking, librarian, scrub};
 
@@ -58,6 +59,14 @@ impl Duty {
 impl Duties {
     /// Does them all, for as long as the node runs.
     pub fn start(&self) {
+        if let Some(saver) = self.saver.clone() {
+            let driver = self.driver.clone();
+            self.driver.cx().tasks.spawn(async move {
+                if let Some(protecting) = &saver.protecting {
+                    protecting.follow_saves(&driver.cx().tasks).await;
+                }
+            });
+        }
         // The engine paces the store's scrub by its own running time.
         for duty in self.all().filter(|&duty| duty != Duty::ScrubStore) {
             let duties = self.clone();
@@ -147,14 +156,7 @@ impl Duties {
             Duty::Parity => {
                 for outbox in Vec::from_iter(store.outboxes().into_iter().flat_map(|all| all.iter()).cloned())
                 {
-                    let mut last = None;
-                    loop {
-                        let outbox = outbox.clone();
-                        last = driver.cx().tasks.long_job(move || outbox.protect_next(last)).await;
-                        if last.is_none() {
-                            break;
-                        }
-                    }
+                    protect_from(&outbox, 0, &driver.cx().tasks).await;
                 }
                 return PARITY_PAUSE;
             }

@@ -61,6 +61,8 @@ with Mesh() as mesh:
     come_to_the_snapshot()
     gauge.put("photo", os.urandom(50_000))
     gauge.put("rating.txt", b"older")
+    for parity in gauge.dir.glob("data/outbox/parity-*"):
+        parity.unlink()
     with open(max((gauge.dir / "data/outbox").glob("0*")), "r+b") as log:
         log.seek(30_000)
         log.write(bytes(16))

@@ -39,6 +39,8 @@ def last_logged(node):
 
 
 def flip(path, at):
+    """An outbox would mend that from the file's parity, so that is lost too."""
+    Path(path).with_name(f"parity-{Path(path).name}").unlink(missing_ok=True)
     with open(path, "r+b") as file:
         os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, at)[0] ^ 3]), at)
 

@@ -127,17 +127,19 @@ def hang_up(*ends):
             each.shutdown(socket.SHUT_RDWR)
 
 
-def overwrite(path, at, data):
+def overwrite(path, at, data, keeps_parity=False):
+    """An outbox would mend that from the file's parity, so that is lost too."""
+    keeps_parity or Path(path).with_name(f"parity-{Path(path).name}").unlink(missing_ok=True)
     with open(path, "r+b") as file:
         file.seek(at)
         file.write(data)
 
 
-def flip(path, at=None, bits=0b110):
+def flip(path, at=None, bits=0b110, keeps_parity=False):
     """An outbox would undo a single bit."""
     data = path.read_bytes()
     at = len(data) // 2 if at is None else at
-    overwrite(path, at, bytes([data[at] ^ bits]))
+    overwrite(path, at, bytes([data[at] ^ bits]), keeps_parity)
 
 
 def entries(log):
@@ -149,13 +151,13 @@ def entries(log):
         at += 21 + length
 
 
-def rot_unsent(gateway, bits=0b110):
+def rot_unsent(gateway, bits=0b110, keeps_parity=False):
     """Damages the longest entry of a stopped gateway's newest outbox log."""
     log = max(
         (gateway.dir / "data/outbox").glob("[0-9]*-*"), key=lambda it: (it.stat().st_size > 0, it.stat().st_mtime_ns)
     )
     at, _, length = max(entries(log), key=lambda it: it[2])
-    flip(log, at + 21 + length * 3 // 4, bits)
+    flip(log, at + 21 + length * 3 // 4, bits, keeps_parity)
 
 
 def rows(first, last):

@@ -131,7 +131,9 @@ NO_LINK = ["--proxy", "socks5://127.0.0.1:1"]
 
 
 def rot(folder, ciphertext):
-    """Flips two bits of this object, in whichever file of the folder has it."""
+    """Flips two bits of this object, in whichever file of the folder has it. An outbox's parity is lost too."""
+    for parity in folder.glob("parity-*"):
+        parity.unlink()
     paths = [p for p in folder.iterdir() if p.is_file() and ciphertext in p.read_bytes()]
     assert paths, "the object was not found"
     for path in paths:

@@ -46,6 +46,7 @@ with Mesh() as mesh:
     race(within(60, lambda: "watch_unsaved" in alerts(gauge)), "the new name found room on the card")
     gauge.stop()
     if FAULT:
+        log.with_name(f"parity-{log.name}").unlink(missing_ok=True)
         with open(log, "r+b") as opened:
             opened.seek(inside_the_other)
             opened.write(bytes(16))

@@ -20,7 +20,7 @@ gauge.start()
 until(lambda: list(gauge.dir.glob("data/outbox/parity-large-*")), "no parity is written", 200)
 gauge.stop()
 sector = (len(data) if FAULT else len(data) // 2) // 4096
-overwrite(next(gauge.dir.glob("data/outbox/large-*")), sector * 4096, os.urandom(4096))
+overwrite(next(gauge.dir.glob("data/outbox/large-*")), sector * 4096, os.urandom(4096), keeps_parity=True)
 radio.allow(mesh.A)
 sync, read = gauge.may("sync"), mesh.ada.may("get", "gauge/camera.mp4")
 verdict(read.out != data, f"sync: {said(sync)}; get: {said(read)}")

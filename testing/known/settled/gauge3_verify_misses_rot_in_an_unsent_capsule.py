@@ -22,10 +22,10 @@ for name, data in files.items():
     gauge.put(name, data)
 (log,) = gauge.dir.glob("data/outbox/[0-9]*-*")
 first, second = [at + length // 2 for at, kind, length in entries(log) if kind == 1]
-FAULT and flip(log, first)
+FAULT and flip(log, first, keeps_parity=True)
 verify, alerts = gauge.may("verify"), gauge.alerts()
 gauge.stop()
-FAULT and flip(log, second)
+FAULT and flip(log, second, keeps_parity=True)
 radio.allow(mesh.A)
 gauge.may("sync", "--timeout", "10s")
 lost = [name for name, data in files.items() if mesh.ada.may("get", "--stale", f"gauge/{name}").out != data]

@@ -13,6 +13,8 @@ ada, (gauge,), archives = mesh(3, proxied=True)
 gauge.link.block(archives)
 gauge.put("first.bin", os.urandom(40_000))
 if FAULT:
+    for parity in glob.glob(f"{gauge.dir}/data/outbox/parity-*"):
+        os.unlink(parity)
     [log] = [path for path in glob.glob(f"{gauge.dir}/data/outbox/*") if os.path.getsize(path) > 40_000]
     with open(log, "r+b") as file:
         file.seek(20_480), file.write(bytes(512))

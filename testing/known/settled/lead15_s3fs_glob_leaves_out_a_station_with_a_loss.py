@@ -29,6 +29,7 @@ if FAULT:
     data = bytearray(outbox.read_bytes())
     data[len(data.rstrip(b"\0")) // 2] ^= 3
     outbox.write_bytes(data)
+    outbox.with_name(f"parity-{outbox.name}").unlink(missing_ok=True)
 assert bool(bm("gauge", "sync", check=False).returncode) == FAULT
 assert within(20, lambda: bm("ada", "ls", "gauge/", check=False).returncode == (3 if FAULT else 0))
 try:

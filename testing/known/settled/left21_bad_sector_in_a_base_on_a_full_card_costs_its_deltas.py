@@ -27,7 +27,7 @@ for day in range(1, 20):
 gauge.stop()
 (gauge.dir / "ballast").unlink()
 shutil.rmtree(mesh.logger)
-overwrite(first, 4_096_000, os.urandom(512))
+overwrite(first, 4_096_000, os.urandom(512), keeps_parity=True)
 radio.allow(mesh.A)
 gauge.start().may("sync", "--timeout", "30s")
 gauge.may("write-off"), gauge.may("sync", "--timeout", "30s")

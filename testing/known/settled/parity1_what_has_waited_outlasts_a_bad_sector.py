@@ -12,8 +12,8 @@ for name, data in files.items():
     gauge.put(name, data)
 parity = lambda: list(gauge.dir.glob("data/outbox/parity-*"))
 within(120, lambda: gauge.may("sync", "--timeout", "5s") and len(parity()) == 2)
-rot_unsent(gauge)
-overwrite(next(gauge.dir.glob("data/outbox/large-*")), 1_000_000, os.urandom(4096))
+rot_unsent(gauge, keeps_parity=True)
+overwrite(next(gauge.dir.glob("data/outbox/large-*")), 1_000_000, os.urandom(4096), keeps_parity=True)
 radio.allow(mesh.A)
 sync = gauge.may("sync")
 lost = [name for name, data in files.items() if mesh.ada.may("get", f"gauge/{name}").out != data]

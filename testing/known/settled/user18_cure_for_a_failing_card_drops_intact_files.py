@@ -14,6 +14,8 @@ if FAULT:
     (ROOT / "gauge/config.toml").write_text('hold-back = ["*.mp4"]\n')
 put("gauge", "rots.bin", os.urandom(30_000))
 time.sleep(1)
+for parity in ROOT.glob("gauge/data/outbox/parity-*"):
+    parity.unlink()
 log = max((ROOT / "gauge/data/outbox").iterdir(), key=lambda path: path.stat().st_size)
 with open(log, "r+b") as card:
     card.seek(20_000)

@@ -56,6 +56,8 @@ def _accept(mesh):
 
 
 def _flip_two_bits(path, share):
+    # An outbox would mend them from the file's parity.
+    path.with_name(f"parity-{path.name}").unlink(missing_ok=True)
     with open(path, "r+b") as file:
         at = int(share * file.seek(0, 2))
         file.seek(at)

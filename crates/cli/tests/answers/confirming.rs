@@ -136,6 +136,7 @@ fn the_scrub_finds_rot_in_a_file_that_is_held_back_while_the_logger_still_has_it
         Vec::from_iter(files.filter(|path| path.to_string_lossy().contains("/large-")))
     };
     let rotten = bodies().remove(0);
+    blindmesh_lab::harness::lose_parity(&rotten);
     std::fs::File::options().write(true).open(&rotten)?.write_all_at(b"rotten", 200_000)?;
     wait_until("it to be saved again", || Ok(bodies().iter().any(|body| *body != rotten)))
 }

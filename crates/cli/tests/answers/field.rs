@@ -125,6 +125,7 @@ impl Image {
 
 /// Inverts `len` bytes of a file.
 pub fn spoil(path: &Path, offset: u64, len: usize) -> Result<()> {
+    blindmesh_lab::harness::lose_parity(path);
     let file = File::options().read(true).write(true).open(path)?;
     let mut bytes = vec![0; len];
     file.read_exact_at(&mut bytes, offset)?;

@@ -724,6 +724,7 @@ fn the_end_of_a_backlog_that_rots_after_it_was_overtaken_is_lost_and_not_on_its_
     gateway.stop();
     // The newest may have a short log to itself.
     let logs = files_under(&gateway.data_dir().join("outbox")).into_iter();
+    let logs = logs.filter(|file| !file.to_string_lossy().contains("/parity-"));
     let log = logs.filter(|file| length(file) > 50_000).max().expect("the photos are in a log");
     spoil(&log, length(&log) - 50_000, 16)?;
 

@@ -604,6 +604,7 @@ fn lose_a_newer_level(fleet: &Fleet) {
     gateway.put("level", &noise_bytes(0, 8_000)).unwrap();
     let is_log = |path: &PathBuf| path.file_name().is_some_and(|name| name.as_encoded_bytes()[0] == b'0');
     let log = files_under(&gateway.data_dir().join("outbox")).into_iter().filter(is_log).max().unwrap();
+    blindmesh_lab::harness::lose_parity(&log);
     let mut bytes = fs::read(&log).unwrap();
     bytes.iter_mut().rev().skip(1_500).take(16).for_each(|byte| *byte = !*byte);
     fs::write(log, bytes).unwrap();

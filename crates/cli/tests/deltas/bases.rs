@@ -5,6 +5,7 @@ use std::path::Path;
 use super::*;
 
 fn rot(path: &Path) -> Result {
+    blindmesh_lab::harness::lose_parity(path);
     Ok(fs::File::options().write(true).open(path)?.write_all_at(b"rotten", 100_000)?)
 }
 

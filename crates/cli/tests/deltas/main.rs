@@ -198,6 +198,7 @@ impl Site {
             path.to_string_lossy().contains("/large-") && fs::metadata(path).is_ok_and(|it| it.len() > 0)
         });
         for path in &large {
+            blindmesh_lab::harness::lose_parity(path);
             fs::File::options()
                 .write(true)
                 .open(path)?

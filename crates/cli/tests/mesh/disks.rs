@@ -143,6 +143,7 @@ fn rot_largest_file(node: &Node) -> Result<()> {
     let is_saved = |path: &PathBuf| path.file_name().unwrap().to_string_lossy().starts_with("large-");
     let saved = files_under(&node.data_dir().join("outbox")).into_iter().filter(is_saved);
     let path = saved.max_by_key(|path| path.metadata().unwrap().len()).unwrap();
+    blindmesh_lab::harness::lose_parity(&path);
     let mut contents = fs::read(&path)?;
     contents[MIB / 2] ^= 3;
     Ok(fs::write(path, contents)?)

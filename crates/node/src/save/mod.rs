@@ -10,6 +10,7 @@ mod held;
 mod looks;
 mod marks;
 mod packer;
+mod protecting;
 mod saver;
 mod secrets;
 #[cfg(test)]
@@ -23,6 +24,7 @@ pub use deltas::{Memos, hash_name};
 pub use held::Gatherer;
 pub use looks::{Look, Looked, Looks};
 pub use marks::{OutboxMarks, Unreleased};
+pub(crate) use protecting::protect_from;
 pub use saver::{Saver, Saving, Tally, Unsaved};
 pub(crate) use secrets::Secrets;
 pub use secrets::is_key_file;

@@ -54,8 +54,21 @@ impl Waiting {
 impl Outbox {
     /// Gives parity to the first file that waits, lacks it, and comes after the one that this gave last. Blocks.
     pub fn protect_next(&self, last: Option<Waiting>) -> Option<Waiting> {
+        self.protect_next_from(0, last)
+    }
+
+    /// The same, among the files that have this position or a later one.
+    pub fn protect_next_from(&self, position: u64, last: Option<Waiting>) -> Option<Waiting> {
+        if position >= self.end() {
+            return None;
+        }
         let unreplaced = self.replacing.read();
-        let waiting = self.view.lock().waiting();
+        let mut waiting = self.view.lock().waiting();
+        let first_log = self.view.lock().log_for(position).map(|(log, _)| log);
+        waiting.retain(|&file, _| match file {
+            Waiting::Log(name) => Some(name) >= first_log,
+            Waiting::Body(at) => at >= position,
+        });
         let is_due = |&(file, size): &(Waiting, u64)| {
             Some(file) > last && self.protected.lock().get(&file) != Some(&Some(size))
         };

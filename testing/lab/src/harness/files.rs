@@ -12,6 +12,12 @@ pub fn files_under(folder: &Path) -> Vec<PathBuf> {
     entries.filter(|entry| entry.file_type().is_file()).map(DirEntry::into_path).collect()
 }
 
+/// Deletes the parity of a file in an outbox, if it has any, so that damage to that file is beyond mending.
+pub fn lose_parity(of: &Path) {
+    let name = of.file_name().unwrap_or_default().to_string_lossy();
+    std::fs::remove_file(of.with_file_name(format!("parity-{name}"))).ok();
+}
+
 /// An endless stream of bytes that depends only on `seed`.
 pub fn noise(seed: u64) -> impl Read + Send {
     noise_of(seed)

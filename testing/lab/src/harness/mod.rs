@@ -34,7 +34,7 @@ mod wait;
 pub use blindmesh_roster::Role;
 pub use error::{Error, Result};
 pub use events::{Event, Events};
-pub use files::{copy_folder, files_under, noise, noise_bytes};
+pub use files::{copy_folder, files_under, lose_parity, noise, noise_bytes};
 pub use fleet::Fleet;
 pub use launcher::Launcher;
 pub use node::Node;
