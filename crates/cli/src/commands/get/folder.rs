@@ -264,9 +264,9 @@ impl<'a> Pass<'a> {
             }
             // If the chain is a ring, one copy is replaced, and its file fetched again.
             let names = BTreeSet::from_iter(chain.iter().map(|(name, _)| name.clone()));
-            for (name, found) in chain.into_iter().rev() {
+            for (place, (name, found)) in chain.into_iter().enumerate().rev() {
                 let is_in_ring = matches!(&found, Whereabouts::Listed(to) if names.contains(to) && self.destination.stamp_of(to).is_some());
-                if !is_in_ring && let Err(error) = self.move_copy(&name, &found) {
+                if !is_in_ring && let Err(error) = self.move_copy(&name, &found, place > 0) {
                     self.note_outdated(
                         name,
                         &format!("its file has moved, and the copy cannot: {error:#}"),
@@ -278,8 +278,9 @@ impl<'a> Pass<'a> {
         Ok(())
     }
 
-    fn move_copy(&mut self, name: &str, found: &Whereabouts) -> Result<()> {
-        let is_in_the_way = self.offers.contains_key(name);
+    /// `is_awaited` says that another copy is to have its name.
+    fn move_copy(&mut self, name: &str, found: &Whereabouts, is_awaited: bool) -> Result<()> {
+        let is_in_the_way = is_awaited || self.offers.contains_key(name);
         if let Whereabouts::Listed(to) = found
             && self.destination.stamp_of(to).is_none()
         {

@@ -202,7 +202,7 @@ impl Source {
                         traced.behind.push(name);
                     }
                 }
-                found => traced.moved.extend((is_selected || is_aside).then_some((name, found))),
+                found => traced.moved.push((name, found)),
             }
         }
         Ok(traced)
