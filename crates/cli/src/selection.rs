@@ -239,7 +239,7 @@ impl Selection {
         if file.is_folder_marker() || !self.has_arrived(&file.name, file.file.unwrap_or(file.id)) {
             return Ok(false);
         }
-        if self.grew_past_its_end(reader, file).await? {
+        if self.grew_past_its_end(reader, file).await? || self.was_saved_again_since(reader, file).await? {
             return Ok(self.has_name(&file.name));
         }
         let is_doubtful = match self.period.since {
@@ -252,18 +252,29 @@ impl Selection {
 
     /// Whether a file was begun before its period ended, and was last written after that.
     pub async fn grew_past_its_end(&self, reader: &Reader, file: &Stat) -> Result<bool> {
-        match self.period.until.filter(|&until| until <= file.time_ns && !file.is_time_doubtful()) {
+        match self.end_before(file) {
             Some(until) if file.file.is_some() => Ok(reader.was_begun_before(file, until).await?),
             _ => Ok(false),
         }
     }
 
+    /// Whether a file that was saved after its period ended has all of one that was begun before.
+    async fn was_saved_again_since(&self, reader: &Reader, file: &Stat) -> Result<bool> {
+        match self.end_before(file).filter(|_| self.has_name(&file.name)) {
+            Some(until) => Ok(reader.goes_on_from_before(file, until).await?),
+            None => Ok(false),
+        }
+    }
+
+    /// The end of its period, if this file was last written after that.
+    fn end_before(&self, file: &Stat) -> Option<u64> {
+        self.period.until.filter(|&until| until <= file.time_ns && !file.is_time_doubtful())
+    }
+
     /// Whether it has a listed file, by a first look.
     pub fn may_have(&self, entry: &Entry) -> bool {
-        let is_within = |it: Stat| {
-            (self.period.has(it.time_ns) || it.file.is_some() && !self.is_too_old(it.time_ns))
-                && self.has_arrived(&it.name, it.file.unwrap_or(it.id))
-        };
+        let is_within =
+            |it: Stat| !self.is_too_old(it.time_ns) && self.has_arrived(&it.name, it.file.unwrap_or(it.id));
         self.has_name(&entry.name) && entry.answer.clone().despite_doubts().is_some_and(is_within)
     }
 

@@ -139,3 +139,24 @@ fn a_log_whose_clock_went_back_is_counted_after_it_has_been_moved() -> Result<()
     assert!(String::from_utf8_lossy(&listing.stderr).contains("Left out 1 file"), "{listing:?}");
     Ok(())
 }
+
+#[test]
+fn a_file_that_is_put_again_with_more_rows_was_begun_when_it_was_first_put() -> Result<()> {
+    let station = Station::new()?;
+    for (name, text, days) in [
+        ("grown.csv", "1\n", 0),
+        ("other.csv", "1\n", 0),
+        ("grown.csv", "1\n2\n", 9),
+        ("other.csv", "2\n3\n", 9),
+    ] {
+        let path = station.mesh.root().join(name);
+        write_dated(&path, text, JUNE + DAY * days)?;
+        assert_eq!(exit_code(station.gateway(), &["put", &path.to_string_lossy()])?, 0);
+    }
+    station.gateway().sync()?;
+
+    assert_eq!(names(&station, &["--until=2020-06-03"])?, ["gateway-0/grown.csv"]);
+    assert_eq!(names(&station, &["--since=2020-06-02", "--until=2020-06-03"])?, ["gateway-0/grown.csv"]);
+    assert_eq!(names(&station, &["--until=2020-05-01"])?, [""; 0]);
+    Ok(())
+}

@@ -41,6 +41,16 @@ impl Reader {
         })
     }
 
+    /// A reader at this name. An excerpt that was made for a period may lack its earlier versions.
+    pub(crate) async fn with_every_version_of(&self, name: &str) -> Result<Self> {
+        let (reader, every_version) =
+            (self.at(name), Want::Listing { prefix: name.to_owned(), since_ns: None });
+        if reader.view().is_some_and(|view| !view.want.takes_in(&every_version)) {
+            return Ok(reader.check_for(name, &[every_version]).await?.0.at(name));
+        }
+        Ok(reader)
+    }
+
     /// Whether a file that is dated before some time may have been written since, because its clock has gone back.
     pub async fn has_clock_gone_back(&self, file: &Stat, since_ns: u64) -> Result<bool> {
         let file = file.clone();
@@ -55,11 +65,8 @@ impl Reader {
 impl File {
     /// Whether any object under its name but its own last one has a time in this range.
     pub async fn has_other_dated(&self, times_ns: Range<u64>) -> Result<bool> {
-        let (name, id, mut reader) = (labelled(self.stat()), self.stat().id, self.reader().clone());
-        let every_version = Want::Listing { prefix: name.clone(), since_ns: None };
-        if reader.view().is_some_and(|view| !view.want.takes_in(&every_version)) {
-            reader = reader.check_for(&name, &[every_version]).await?.0.at(&name);
-        }
+        let (name, id) = (labelled(self.stat()), self.stat().id);
+        let reader = self.reader().with_every_version_of(&name).await?;
         let (wanted, times) = (name.clone(), times_ns.clone());
         let is_listed = reader.query(move |snapshot, _| {
             let (mut has_itself, mut has_other) = (false, false);

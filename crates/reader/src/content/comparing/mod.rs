@@ -4,9 +4,11 @@
 //!   gone on with it, had it known of it.
 //! - `shared` says whether a file that is read repeats the rows of its [neighbours](crate::resolve::naming::Neighbour), and
 //!   `retracted` whether it has retracted ones. Both ask `blocks`, which asks [`blindmesh_rows::shared`] and keeps the verdict.
+//! - `begun` finds that a file which was saved again is older than its first part.
 //! - `outlived` tells from a log's bytes which of two cards saw the logger's folder last.
 //! - `snapshots` ends the warning of a database that an earlier release folded, if no snapshot lacks a row of the one before.
 
+mod begun;
 mod blocks;
 mod continued;
 mod outlived;
