@@ -1,6 +1,6 @@
 # The gateway has four rules
 
-Status: current
+Status: current, except that [a table whose rows the next file lacks now stays listed](tables-that-stay.md)
 
 **The problem.** We wanted a pattern such as `*.csv` to miss no row, to have none twice, to list few files, and to need nobody's word. So the gateway guessed what a logger
 meant when one file replaced another. It read dates, record numbers, closing tags, separators, and the columns of databases. Thirty-six of the worst open bugs came from those guesses,

@@ -1,7 +1,5 @@
 # K11: a log that is taken for a file of state leaves the listing
 
-Status: replaced by [the four rules](../four-rules.md)
-
 **How it showed.** A model that tested the recorded limits found it. Five kinds of file lost rows from the listing in silence: a log that was trimmed by a fifth, one that had regrown, a daily file of one row, a short table with no times, and a recording whose header and index were rewritten.
 
 **Cause.** The gateway's guess was believed.
@@ -22,3 +20,10 @@ The short table and the recording look just like a table of state and a picture.
 ## Why the rest has no fix
 
 A logger that writes one dated row a day over the last, and one that writes its current values once a day, make the same calls with the same bytes. So do two recordings and two pictures whose headers and ends differ. A rule that keeps the first of a pair listed lists every state of the second, for ever. Every byte is in `ls --versions`, the name warns, and `watch-logs` cures it.
+
+## Today
+
+**Narrowed.** By [the rule for tables](../tables-that-stay.md), the short table stays listed again. So does a file of one row that had stood for five hours, as a daily one has. The proof above overlooked the files' times.
+One row that is replaced sooner is still folded with a warning, since listing those gives 525,600 files a year for a status that is written each minute. So is the recording, which is no table.
+
+**Test.** `one_row_a_day` and `short_rows_with_no_times` in the settled script, and `present_values_and_windows_are_versions_unless_they_stood_for_hours`. The script in `testing/known/bugs` shows the rest.

@@ -11,3 +11,11 @@
 **Cost.** The sums in older cursors match nothing once, so a long table of latest values can be listed once more after an upgrade.
 
 **Test.** Its script in `testing/known/settled`, which failed before.
+
+## Today
+
+**It came back.** [The four rules](../four-rules.md) folded every file that never grew, and this script was changed to declare the name a log. A model that read the known issues against the tests' history found that.
+
+**Fix.** By [the rule for tables](../tables-that-stay.md), which also has the cost, a snapshot stays listed if the next lacks most rows of a table of readings. Columns of numbers are no longer summed.
+
+**Test.** Its script in `testing/known/settled` demands every day again, with no declaration, and fails on `2e17df333`. `a_commit_folds_its_snapshot_unless_most_rows_of_a_table_of_readings_have_gone` tests the rule.

@@ -1,7 +1,5 @@
 # brook1: a day's readings pass for a table of latest values
 
-Status: replaced by [the four rules](../four-rules.md)
-
 **Who found it.** A model that tested the clients.
 
 **How it showed.** A table had 24 dated hours of two sensors, and was replaced each day. `get -r` gave only the last day, with no warning. Without the sensors' column it warned.
@@ -15,3 +13,10 @@ Status: replaced by [the four rules](../four-rules.md)
 **Test.** A script in each folder of `testing/known`.
 
 **Cost.** A short table of latest values warns if its times are in order and no one column names its rows.
+
+## Today
+
+**Fix.** By [the rule for tables](../tables-that-stay.md), which also has the cost. A table of 24 rows or more is one of latest values only if each row has a name or an integer key of its own, which the next has too. Numbered hours and two sensors' names are not that.
+A smaller table, or one that is keyed by its hours and has only dates, stays if it had stood for five hours, as a day's has.
+
+**Test.** Both scripts in `testing/known/settled` now demand every day, and fail on `2e17df333`. `a_commit_folds_its_snapshot_unless_most_rows_of_a_table_of_readings_have_gone` tests the rule.

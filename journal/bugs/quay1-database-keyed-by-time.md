@@ -1,7 +1,5 @@
 # quay1: a database that is keyed by time hid the day before
 
-Status: replaced by [the four rules](../four-rules.md)
-
 **Who found it.** A model that tested the newest fixes.
 
 **How it showed.** With `tips(time integer primary key, mm)`, one day of three was listed, in silence.
@@ -13,3 +11,11 @@ Status: replaced by [the four rules](../four-rules.md)
 **Test.** Its script in `testing/known/settled`.
 
 **Cost.** A database with such a key may be listed once more, if an earlier build of this release hashed its rows.
+
+## Today
+
+**It came back.** [The four rules](../four-rules.md) folded every file that never grew, and this script was changed to declare the name a log. A model that read the known issues against the tests' history found that.
+
+**Fix.** By [the rule for tables](../tables-that-stay.md), which also has the cost. The key is part of each row's hash, so the next day lacks all the rows that are sampled.
+
+**Test.** Its script in `testing/known/settled` demands every day again, with no declaration, and fails on `2e17df333`. `a_commit_folds_its_snapshot_unless_most_rows_of_a_table_of_readings_have_gone` tests the rule.

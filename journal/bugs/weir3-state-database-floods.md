@@ -1,7 +1,5 @@
 # weir3: a database of latest values was listed at each commit
 
-Status: replaced by [the four rules](../four-rules.md)
-
 **Who found it.** A model that attacked the fix.
 
 **How it showed.** Five commits gave five files.
@@ -23,3 +21,7 @@ Take two loggers. One updates four sensors' rows in place. The other makes each 
 | The kernel's notifications | They would show the `-wal`, but only on a local disk while the node runs. They were not built. |
 
 Earlier values do leave the listing, as a status file's do, and that warns too. `watch-overwritten` or one `settle` ends it.
+
+## Today
+
+**Still open.** By [the rule for tables](../tables-that-stay.md), it is one file if it is updated within five hours. The listing warns, since earlier values do leave it.

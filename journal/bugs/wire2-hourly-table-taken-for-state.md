@@ -13,3 +13,11 @@
 **Fix.** No form of time is looked for. A table whose last eight rows count upwards stays listed, unless the next file has the last row's number too, as a table of channels has. That also mends the short table of K11.
 
 **Test.** `a_short_table_of_numbered_rows_stays_listed_unless_the_next_has_its_numbers`.
+
+## Today
+
+**It came back.** [The four rules](../four-rules.md) folded every file that never grew, and this script was changed to accept the warning. A model that read the known issues against the tests' history found that.
+
+**Fix.** By [the rule for tables](../tables-that-stay.md), which also has the cost. A table with no known time is one of channels only if the next ends with the same leading words. `101,2027,4,2300` does not come again.
+
+**Test.** Its script in `testing/known/settled` demands every day again, with no declaration, and fails on `2e17df333`. `a_daily_table_stays_listed_whatever_its_rows_look_like` tests the rule.

@@ -1,6 +1,6 @@
 //! The habits of loggers that mislead a gateway: merging, trimming, constant headers, and days that are all alike.
 //!
-//! The ledger counts how often each row was measured. Only a file that is overwritten, and never grew, may be folded.
+//! The ledger counts how often each row was measured. Only a window, whose next file has most of its rows, may be folded.
 
 use std::io::{self, Write};
 
@@ -155,7 +155,6 @@ impl Habits<'_> {
         let (header, footer) =
             (b"Serial_number:\n2054321\nDate,LEVEL\n", self.record.pick(&["", "24 records\n"]));
         let table = [header, &self.dated_rows(24)[..], footer.as_bytes()].concat();
-        self.record.ledger.overwritten.extend(readings_of(&table));
         self.replace("export.csv", table)
     }
 

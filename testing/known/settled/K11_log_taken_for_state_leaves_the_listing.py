@@ -1,16 +1,16 @@
 """A log that the gateway never saw grow is replaced, or one that grew is trimmed.
 
-Right: `rows` has each row once. Each row is in a listed file, or in a version of which the listing warns. With --control the name is
-declared a log, and each file stays listed.
+Right: `rows` has each row once, and each row is in a listed file. Only one row that is replaced within seconds, and a recording, may
+be in a version of which the listing warns. With --control the name is declared a log, and each file stays listed.
 """
 
-# Play: 10 s, race, daily_file_of_one_row
+# Play: 10 s, race, one_row_a_day
 
 from _known import *
 from _table import lacks_a_row
 
 
-def story(*versions):
+def story(*versions, may_fold=False):
     mesh = Mesh()
     mesh.gauge.watch(mesh.logger, *["--watch-logs", "*"] * (not FAULT))
     written = set()
@@ -23,7 +23,7 @@ def story(*versions):
     tally, names, run = mesh.tally()
     lacking, table = [row for row in wanted if row not in tally], mesh.ada.may("rows", "gauge/*")
     return (
-        lacking and not (FAULT and "Earlier files" in run.err) or lacks_a_row(table, len(written)),
+        lacking and not (may_fold and FAULT and "Earlier files" in run.err) or lacks_a_row(table, len(written)),
         f"{len(lacking)} of {len(wanted)} rows are in none of {names}; `rows`: {said(table)}; exit {run.rc}, stderr {run.err[:200]!r}",
     )
 
@@ -37,7 +37,19 @@ def replaces(data):
 
 
 def daily_file_of_one_row():
-    return story(writes(rows(1, 1)), writes(rows(289, 289)))
+    return story(writes(rows(1, 1)), writes(rows(289, 289)), may_fold=True)
+
+
+def one_row_a_day():
+    def writes_on(day):
+        def write(path):
+            path.with_suffix(".tmp").write_bytes(rows(1 + 288 * day, 1 + 288 * day))
+            os.utime(path.with_suffix(".tmp"), (time.time() - 86_400 * (2 - day),) * 2)
+            path.with_suffix(".tmp").rename(path)
+
+        return write
+
+    return story(*map(writes_on, range(3)))
 
 
 def short_rows_with_no_times():
@@ -68,4 +80,4 @@ def recording():
     return not (is_told or any(sound in it for it in files.values())), f"there are {sorted(files)}; {said(run)}"
 
 
-play(daily_file_of_one_row, short_rows_with_no_times, trimmed_by_a_fifth, trimmed_and_regrown, recording)
+play(one_row_a_day, daily_file_of_one_row, short_rows_with_no_times, trimmed_by_a_fifth, trimmed_and_regrown, recording)

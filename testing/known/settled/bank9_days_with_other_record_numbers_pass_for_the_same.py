@@ -1,6 +1,6 @@
 """A database is emptied and filled with the next day's numbered records.
 
-Right: each day is listed, since the name is declared a log.
+Right: each day is listed.
 """
 
 # Play: 10 s, steady
@@ -13,7 +13,7 @@ from _mesh import FAULT, mesh, rows, verdict
 
 count = 48 if "short" in sys.argv else 288
 mesh()
-gauge = Station("gauge", "--watch-logs", "today.db").start()
+gauge = Station().start()
 for day in range(2):
     db = sqlite3.connect(gauge / "today.db")
     db.execute("create table if not exists readings(time, record, level, temp, battery)")
@@ -24,6 +24,6 @@ for day in range(2):
     gauge.sync()
 files, code, warnings = gauge.mirror()
 verdict(
-    len(files) < 2 and (count == 288 or not warnings),
+    len(files) < 2,
     f"{len(files)} of 2 days are listed; exit {code}; {str(warnings)[:200]}",
 )

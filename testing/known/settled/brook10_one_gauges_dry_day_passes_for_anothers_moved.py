@@ -1,6 +1,6 @@
 """Two gauges' daily tables have only times of day, and are overwritten together. North is dry on Monday and south on Tuesday.
 
-Right: all four days are listed, since both names are declared logs. With --control south has some rain on Tuesday too.
+Right: all four days are listed. With --declared both names are declared logs. With --control south has some rain on Tuesday too.
 """
 
 # Play: 15 s, steady
@@ -13,7 +13,7 @@ def day(rain):
 
 
 mesh = Mesh()
-mesh.gauge.watch(mesh.logger, "--watch-logs", "*.csv")
+mesh.gauge.watch(mesh.logger, *["--watch-logs", "*.csv"] * ("--declared" in sys.argv))
 for north, south in (0, 1), (2, 0 if FAULT else 3):
     # Both are written between the same two looks.
     mesh.gauge.p.send_signal(signal.SIGSTOP)

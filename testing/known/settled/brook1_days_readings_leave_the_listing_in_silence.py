@@ -1,6 +1,6 @@
 """Each day a script replaces a small table with that day's 24 hours of two sensors, so each day has the same sensors' names.
 
-Right: each day is listed, or `get -r` warns. With --control the table has no column that each day shares.
+Right: each day is listed. With --control the table has no column that each day shares.
 """
 
 # Play: 15 s, steady
@@ -24,4 +24,4 @@ for day in days:
 files, run = mesh.files()
 assert days[-1].encode() in files["gauge/day.db"], "the last day is not saved"
 missing = [day for day in days if not any(day.encode() in data for data in files.values())]
-verdict(missing and is_silent(run), f"{missing} are in none of {sorted(files)}; {said(run)}")
+verdict(missing, f"{missing} are in none of {sorted(files)}; {said(run)}")

@@ -1,6 +1,6 @@
 """Release 3246982c saves a database that gains rows, and one that is emptied, and is upgraded. It gave both the same labels.
 
-Right: listings warn only of the one that was emptied, and of the other once that is emptied too. `settle` ends a warning for good.
+Right: listings warn only of the one that was emptied, and of the other once that loses a few rows. `settle` ends a warning for good.
 """
 
 # Play: 20 s, race
@@ -18,7 +18,8 @@ def log(names, days):
         for name in names:
             database = sqlite3.connect(mesh.logger / name)
             database.execute("create table if not exists readings(time, level)")
-            (name == "emptied.db" or day == 7) and database.execute("delete from readings")
+            name == "emptied.db" and database.execute("delete from readings")
+            day == 7 and database.execute("delete from readings where time < 1010")
             database.executemany("insert into readings values(?, ?)", [(day * 1000 + n, n / 7) for n in range(500)])
             database.commit()
             database.close()

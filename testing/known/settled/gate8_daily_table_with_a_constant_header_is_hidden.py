@@ -1,6 +1,6 @@
 """A day's table is written whole, and its first and last lines may pass for rows.
 
-Right: each row is listed, or the listing warns of a fold, and `rows` has each row once. With --control the table has a plainer form.
+Right: every day stays listed, and `rows` has each row once. With --control the table has a plainer form.
 """
 
 # Play: 10 s, race
@@ -41,6 +41,6 @@ missing = sum(it not in have for it in confirmed)
 # A footer is a line that is not understood, for which `rows` rightly fails.
 table = bm("ada", "rows", "gauge/*", *["--stale"] * bool(footer), check=False)
 verdict(
-    missing and "Earlier files" not in str(warnings) or lacks_a_row(table, len(confirmed)),
+    missing or lacks_a_row(table, len(confirmed)),
     f"`rows` exits {table.returncode}: {table.stderr[:200]}; get -r exits {code} with {len(warnings)} warnings, gives {sorted(files)}, and lacks {missing} of {len(confirmed)} announced rows",
 )

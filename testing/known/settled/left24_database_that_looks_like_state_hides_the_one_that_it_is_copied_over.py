@@ -1,6 +1,6 @@
-"""A day's SQLite database is copied over the last day's, and looks just like a table of latest values.
+"""A day's SQLite database is copied over the last day's, with more commits, as many rows, and the same values in one column.
 
-Right: each day is listed if the name is declared a log. With --control it is not, and a look finds the last day's deleted first.
+Right: each day is listed. With --control a look finds the last day's deleted first.
 """
 
 # Play: 20 s, race
@@ -12,7 +12,7 @@ from _gate import Station
 from _mesh import FAULT, ROOT, mesh, rows, verdict
 
 mesh()
-gauge = Station("gauge", *["--watch-logs", "export.db"] * FAULT).start()
+gauge = Station().start()
 for day in range(3):
     db = sqlite3.connect(ROOT / f"day{day}.db")
     db.execute("create table readings(time, record, level, temp, battery)")

@@ -1,8 +1,6 @@
-"""A day's SQLite database that is copied over the last day's hides that one, if it has more commits. `get -r` gives the
-last day only, and warns.
+"""A day's SQLite database is copied over the last day's, and has more commits.
 
-It is what the fix of rows10 leaves, and breaks P33 and P60. Right: each day is listed. --control renames each day's file
-into place.
+Right: each day is listed. --control renames each day's file into place.
 """
 
 # Play: 20 s, race
@@ -14,7 +12,7 @@ from _gate import Station
 from _mesh import FAULT, ROOT, mesh, rows, verdict
 
 mesh()
-gauge = Station("gauge", "--watch-logs", "*.db").start()
+gauge = Station().start()
 for day in range(3):
     db = sqlite3.connect(ROOT / f"day{day}.db")
     db.execute("create table readings(time, record, level, temp, battery)")

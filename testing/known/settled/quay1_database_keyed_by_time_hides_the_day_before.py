@@ -1,6 +1,6 @@
 """Each day's database, whose table is keyed by time, is moved over the last. With --card each is saved by a new card.
 
-Right: each day is listed, since the name is declared a log. With --control the time is no key.
+Right: each day is listed. With --control the time is no key.
 """
 
 # Play: 10 s, steady
@@ -13,7 +13,7 @@ from _gate import Station
 from _mesh import FAULT, ROOT, mesh, verdict
 
 mesh()
-gauge = Station("gauge", "--watch-logs", "day.db").start()
+gauge = Station().start()
 for day in range(1, 4):
     if "--card" in sys.argv and day > 1:
         gauge.stop()

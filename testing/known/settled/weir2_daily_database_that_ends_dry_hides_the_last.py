@@ -1,6 +1,6 @@
 """Each day's database, whose rows have no dates and end dry, is moved over the last, or with --copy is copied.
 
-Right: each day is listed, since the name is declared a log. With --boots it has a second table that grows.
+Right: each day is listed. With --boots it has a second table that grows.
 """
 
 # Play: 10 s, steady
@@ -13,7 +13,7 @@ from _gate import Station
 from _mesh import FAULT, ROOT, mesh, verdict
 
 mesh()
-gauge, has_boots = Station("gauge", "--watch-logs", "day.db").start(), "--boots" in sys.argv
+gauge, has_boots = Station().start(), "--boots" in sys.argv
 for day in range(1, 4):
     date = f"2027-01-0{day} " * has_boots
     wet = range(100 * day, 100 * day + 30) if FAULT else range(1440)

@@ -1,6 +1,6 @@
 """A GPX track grows before its closing line, and is then begun again. With --declared its name is declared a log.
 
-Right: each point is listed once, or the listing warns. No point is missing if it is declared. With --control it has no closing line.
+Right: each point is listed once. With --control it has no closing line.
 """
 
 # Play: 15 s, race
@@ -30,9 +30,7 @@ tally = collections.Counter(line for data in files.values() for line in data.spl
 missing, twice = sum(tally[it] == 0 for it in points), sum(tally[it] > 1 for it in points)
 listed = bm("ada", "ls", "--versions", "--json", "gauge/").stdout.splitlines()
 versions = b"".join(bm("ada", "get", it["id"]).stdout for it in map(json.loads, listed))
-is_folded = "Earlier files" in str(warnings) and "--declared" not in sys.argv
-is_shared = "may have rows" in str(warnings) or "are repeated" in str(warnings)
 verdict(
-    any(it not in versions for it in points) or missing and not is_folded or twice and not is_shared,
+    any(it not in versions for it in points) or missing or twice,
     f"of 600 rows, {missing} are missing and {twice} repeated, in {len(files)} files; exit {code}, {len(warnings)} warnings",
 )

@@ -1,6 +1,6 @@
 """A day's table of 24 rows is written whole, and has its date and its hour in two columns.
 
-Right: each row is listed, or the listing warns of a fold, and `rows` has each row once. With --control the table has a plainer form.
+Right: every day stays listed, and `rows` has each row once. With --control the table has a plainer form.
 """
 
 # Play: 10 s, race, --cr10
@@ -40,6 +40,6 @@ listed = bm("ada", "ls", "--versions", "--json", "gauge/").stdout.splitlines()
 versions = b"".join(bm("ada", "get", it["id"]).stdout for it in map(json.loads, listed))
 is_wrong |= any(row.encode() not in versions for row in rows)
 verdict(
-    missing and "Earlier files" not in str(warnings) or is_wrong,
+    missing or is_wrong,
     f"`rows` exits {run.returncode} with {len(table) - 1}; {missing} of {len(rows)} rows are in none of {sorted(files)}; exit {code}, {warnings}",
 )

@@ -38,6 +38,29 @@ impl Fingerprint {
         Ok(self.matches_end(file)? && Self::EMPTY.extend(file, self.len)? == Some(*self))
     }
 
+    /// The same, if its last bytes were these in the place of the file's.
+    pub fn matches_all_but(&self, last: &[u8], file: &Source) -> io::Result<bool> {
+        let Some(own) = self.len.checked_sub(last.len() as u64) else { return Ok(false) };
+        for from in [*self, Self::EMPTY] {
+            let mut walk = Walk::new(from, self.len);
+            while !walk.is_done() {
+                let (start, end) = (walk.offset, walk.offset + walk.next_size());
+                let mut block = file.read(start, own.clamp(start, end) - start)?;
+                block.extend(
+                    &last[saturating_usize(start.saturating_sub(own))
+                        ..saturating_usize(end.saturating_sub(own))],
+                );
+                if walk.take_in(block).is_none() {
+                    return Ok(false);
+                }
+            }
+            if walk.reached != *self {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     /// The fingerprint of the first `len` bytes, or `None` if the file does not go on from this one.
     pub fn extend(&self, file: &Source, len: u64) -> io::Result<Option<Self>> {
         let mut walk = Walk::new(*self, len);

@@ -12,10 +12,11 @@ use minicbor::{Decode, Encode};
 
 use super::database;
 use super::records::{PADDINGS, SAMPLE_BYTES, is_line_end, is_row, is_separator, lines, words};
+use super::sample::Sample;
 use super::source::Source;
 
 /// The last rows are looked for in so much of the file's end.
-const TAIL_BYTES: u64 = 32 << 10;
+pub const TAIL_BYTES: u64 = 32 << 10;
 /// So much of a binary file stands for its last record.
 const RECORD_BYTES: u64 = 1024;
 const BLOCK_BYTES: u64 = 64 << 10;
@@ -56,6 +57,9 @@ pub struct Rows {
     /// Whether it ends with two rows of one kind, and is not all of one moment, as a table of state is.
     #[cbor(n(9), default)]
     pub is_a_series: bool,
+    /// Only a table that has not been seen to grow has one, since any other stays listed whatever follows it.
+    #[n(10)]
+    pub sample: Option<Sample>,
 }
 
 /// Some of a file's bytes, which end at `end`.
@@ -141,7 +145,19 @@ impl Outline {
             words: count,
             time: RowTime::of(middle.filter(|it| is_row(it)).unwrap_or(row)),
             is_a_series: are_of_a_kind && !is_of_one_moment,
+            sample: None,
         }))
+    }
+
+    /// The same, with a sample of the rows up to `end` if it has any.
+    pub fn sampled(self, file: &Source, end: u64) -> io::Result<Self> {
+        let Self::Rows(rows) = self else { return Ok(self) };
+        Ok(Self::Rows(Rows { sample: Sample::of(file, end)?, ..rows }))
+    }
+
+    /// Says whether it had one.
+    pub fn drop_sample(&mut self) -> bool {
+        if let Self::Rows(rows) = self { rows.sample.take().is_some() } else { false }
     }
 
     pub fn of_database(file: &Source) -> io::Result<Self> {

@@ -5,6 +5,8 @@ use std::io;
 
 use blindmesh_seal::saturating_usize;
 
+use super::row_time::RowTime;
+
 const HEADER_BYTES: usize = 100;
 /// A page's first byte has these bits.
 const HAS_ROW_IDS: u8 = 1;
@@ -18,6 +20,12 @@ pub struct TableRow<'a> {
     pub table: &'a [u8],
     /// That of its record, and of its `rowid` if that may be an `INTEGER PRIMARY KEY`. A `VACUUM` may change any other.
     pub hash: blake3::Hash,
+    /// The same without that `rowid`, if other columns are unique. An `INSERT OR REPLACE` of the same values keeps this.
+    pub likeness: blake3::Hash,
+    /// That `rowid`.
+    pub key: Option<u64>,
+    /// As much of its record as its page has.
+    start: &'a [u8],
 }
 
 /// It is shown the start of a record, its `rowid`, and the hashing of the whole.
@@ -68,13 +76,29 @@ impl TableRow<'_> {
             && schema.iter().all(|entry| {
                 let Some(entry) = entry else { return false };
                 let is_keyed = entry.may_be_keyed_by_row_id(&constrained);
-                let mut visit = |_: &[u8], row_id: Option<u64>, mut hasher: blake3::Hasher| {
-                    row_id.filter(|_| is_keyed).inspect(|key| _ = hasher.update(&key.to_le_bytes()));
-                    visit(TableRow { table: &entry.name, hash: hasher.finalize() });
+                let is_unique = constrained.contains(&entry.name[..]);
+                let mut visit = |start: &[u8], row_id: Option<u64>, mut hasher: blake3::Hasher| {
+                    let unkeyed = (is_keyed && is_unique).then(|| hasher.finalize());
+                    let key =
+                        row_id.filter(|_| is_keyed).inspect(|key| _ = hasher.update(&key.to_le_bytes()));
+                    let hash = hasher.finalize();
+                    visit(TableRow {
+                        table: &entry.name,
+                        hash,
+                        likeness: unkeyed.unwrap_or(hash),
+                        key,
+                        start,
+                    });
                 };
                 entry.root == 0 || pages.walk(entry.root, 0, &mut visit).is_some()
             });
         pages.error.map_or(Ok(is_sound), Err)
+    }
+
+    /// Its first text that says so much of a time. A sensor's name says none.
+    pub fn text_with(&self, time: RowTime) -> Option<&[u8]> {
+        let texts = Self::columns(self.start).filter(|(kind, _)| *kind > 13 && kind % 2 == 1);
+        texts.map(|(_, text)| text).find(|text| RowTime::of(text) == time)
     }
 
     /// The type and bytes of each column that the start of a record has whole.

@@ -510,7 +510,8 @@ impl Cursor {
             it.forerunner.iter_mut().for_each(|it| it.is_left_behind = false);
             it != self
         };
-        (it.still_since_s.take().is_some()
+        (it.outline.as_mut().is_some_and(Outline::drop_sample)
+            || it.still_since_s.take().is_some()
             || it.last_part_from.take().is_some()
             || it.offered.as_mut().and_then(|it| it.mark.take()).is_some()
             || it.replicated.take().is_some()

@@ -1,34 +1,94 @@
-//! What a new file says of the one that had its name. This is the only place that decides, and it reads neither.
+//! What a new file says of the one that had its name. This is the only place that decides.
 //!
-//! It says *version* if that one held the name until this look, never grew, and is no declared log. Readers then fold that
-//! one, and warn that they have. It says *unknown* if the card has no memory of the name, or the folder may have been put
-//! back, and otherwise *log*.
+//! It says *version* if that one held the name until this look, never grew, is no declared log, and is no table whose rows the
+//! new one lacks. Readers then fold that one, and warn that they have. It says *unknown* if the card has no memory of the
+//! name, or the folder may have been put back, and otherwise *log*.
 
 use std::io;
+use std::time::Duration;
 
+use blindmesh_node::RowTime;
 use blindmesh_seal::{Displaces, Lineage};
 
 use super::{Scan, Stranger};
-use crate::watch::cursors::{Cursor, Origin};
-use crate::watch::found::ToSave;
+use crate::watch::closings::has_grown_within;
+use crate::watch::cursors::{Cursor, LONG_BYTES, Origin};
+use crate::watch::database::count_of_commits;
+use crate::watch::found::{Found, ToSave};
+use crate::watch::outline::Outline;
 use crate::watch::policy::Kind;
+use crate::watch::sample::Sequel;
 use crate::watch::source::Source;
+
+/// No bytes tell a day's one row from a minute's present values. But a table that is updated no more often than this adds
+/// under five files a day to a listing, so it stays whichever it is.
+const SELDOM: Duration = Duration::from_hours(5);
 
 #[derive(Clone, Copy)]
 pub struct Label {
     pub displaces: Displaces,
     /// The files that it has overwritten, if it is a version.
     pub lineage: Option<Lineage>,
+    /// Whether it is the last one, with more put in before its closing lines.
+    pub has_grown: bool,
 }
 
 impl Cursor {
     /// Whether it was seen to grow or be rotated, or stands for a log that was.
-    fn must_stay(&self) -> bool {
+    pub(in crate::watch) fn must_stay(&self) -> bool {
         self.has_grown && !self.inherits_growth
             || self.is_rotated && !self.is_overwritten && self.snapshot_len.is_none()
             || self.origin == Origin::Repeat
             // An earlier build may have joined deleted files to it.
             || self.earlier.len > 0
+    }
+
+    /// Whether it is a table or a database, and stays listed for the rows that the next file lacks.
+    fn has_rows_that_are_not_in(&self, next: &Found, file: &Source) -> io::Result<bool> {
+        let sequel = match (&self.tables, self.rows()) {
+            (Some(tables), _) => {
+                let snapshot = if let ToSave::Snapshot(it) = &next.to_save { &it.source } else { file };
+                match tables.sequel(snapshot)? {
+                    Sequel::Updates if !self.may_be_an_earlier_commit_of(next, file, snapshot)? => {
+                        Sequel::Replaces
+                    }
+                    sequel => sequel,
+                }
+            }
+            (None, Some(rows)) => match rows.sample {
+                Some(sample) => sample.sequel(self.known_len(), rows.is_a_series, file, next.stamp.len)?,
+                // An earlier build took no sample, so nothing shows that the next file has them.
+                None if self.known_len() >= LONG_BYTES && rows.are_several() => Sequel::Replaces,
+                None if rows.has_a_row && rows.is_a_series && rows.time != RowTime::None => Sequel::Replaces,
+                None => return Ok(false),
+            },
+            (None, None) => return Ok(false),
+        };
+        let stood_ns =
+            next.stamp.written_ns().zip(self.stamp.written_ns()).map(|(now, then)| now.abs_diff(then));
+        Ok(match sequel {
+            Sequel::GoesOn => false,
+            Sequel::Updates => stood_ns.is_some_and(|it| Duration::from_nanos(it) >= SELDOM),
+            Sequel::Replaces => true,
+        })
+    }
+
+    /// Whether a database may be this one, after more commits. A copy over it keeps its inode, but seldom has a greater count.
+    fn may_be_an_earlier_commit_of(
+        &self,
+        next: &Found,
+        file: &Source,
+        snapshot: &Source,
+    ) -> io::Result<bool> {
+        let is_itself =
+            next.stamp.is_of_the_same_file(self.stamp) || next.stamp.file.was_born_with(self.stamp.file);
+        Ok(match (self.outline, count_of_commits(snapshot)?) {
+            // A logger that keeps its lock counts only its first commit.
+            (Some(Outline::Database(Some(then))), Some(now)) => {
+                now > then || now == then && is_itself && file.has_a_writer() == Some(true)
+            }
+            _ => is_itself,
+        })
     }
 }
 
@@ -68,19 +128,25 @@ impl Scan<'_> {
         // Its marker must say where its rows are, or they would repeat those of an earlier file in silence.
         let was_carried = found.stamp.len == 0
             && self.cursors.get(number).and_then(|it| it.merge).is_some_and(|it| it.end > 0);
+        let has_grown = !(old.is_gone || lives_on || is_rotated || found.is_database)
+            && old.offered.is_none()
+            && old.has_parts_of_its_own()
+            && has_grown_within(old.saved, file, found.stamp.len)?;
         let displaces = match self.options.policy.kind_of(name) {
             Some(Kind::Overwritten) => Displaces::Version,
-            _ if has_every_row => after(old, Displaces::Version),
+            _ if has_every_row || has_grown => after(old, Displaces::Version),
             _ if is_forgotten || old.is_gone && old.known_len() == 0 => after(old, Displaces::Unknown),
             _ if is_unrecorded => after(old, Displaces::Unknown),
             _ if old.is_gone || lives_on || was_carried => after(old, staying),
-            None if !old.must_stay() && !is_rotated => after(old, Displaces::Version),
+            None if !old.must_stay() && !is_rotated && !old.has_rows_that_are_not_in(found, file)? => {
+                after(old, Displaces::Version)
+            }
             _ => after(old, staying),
         };
         let so_far = old.lineage.filter(|_| old.displaces() == Displaces::Version);
         let Lineage { first, is_sure } = so_far.unwrap_or(Lineage { first: number, is_sure: true });
         let lineage = Lineage { first, is_sure: is_sure && has_every_row };
-        Ok(Label { displaces, lineage: (displaces == Displaces::Version).then_some(lineage) })
+        Ok(Label { displaces, lineage: (displaces == Displaces::Version).then_some(lineage), has_grown })
     }
 
     /// That of a file which takes a name that no other has.
@@ -94,7 +160,7 @@ impl Scan<'_> {
             Some((_, former)) => after(former, Displaces::Log),
             None => Displaces::Log,
         };
-        Label { displaces, lineage: None }
+        Label { displaces, lineage: None, has_grown: false }
     }
 }
 

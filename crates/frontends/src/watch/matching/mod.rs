@@ -236,7 +236,7 @@ impl Matcher {
         // A card that has only just found the two cannot have seen either grow.
         let is_rotated = mover.is_some_and(|it| it.is_log() || it.displaces() == Displaces::Unknown);
         let displaced = stranger.former.as_ref().filter(|(number, _)| self.unclaimed.contains(number));
-        let Label { displaces, lineage } = match displaced {
+        let Label { displaces, lineage, has_grown } = match displaced {
             Some((number, old)) => scan.label_after(*number, old, stranger, &file, is_rotated)?,
             None => scan.label_of_a_free_name(stranger, moved.is_none()),
         };
@@ -276,7 +276,10 @@ impl Matcher {
             }
         };
         scan.cursors.update(number, |cursor| {
-            (cursor.lineage, cursor.is_a_link) = (lineage, cursor.is_a_link || is_a_link)
+            (cursor.lineage, cursor.is_a_link) = (lineage, cursor.is_a_link || is_a_link);
+            if has_grown {
+                (cursor.has_grown, cursor.inherits_growth) = (true, false);
+            }
         });
         self.claim(Some(number), stranger.found);
         if moved.is_none_or(|it| !it.has_changed) {

@@ -233,6 +233,8 @@ fn the_fullest_cursor_fits_its_slot_and_keeps_all_but_its_hints() {
     let pieces = logger.scan();
     let slots = fs::read(logger.dir.path().join("state/cursors")).unwrap();
     let Some(Slot::Cursor(_, mut real)) = Slot::decode(&slots.as_chunks().0[1]) else { panic!() };
+    // A log that is as long as this one is about to be has grown, and so has no sample.
+    assert!(real.outline.as_mut().unwrap().drop_sample());
     let far = 1 << 60;
     real.note_saved(&pieces[0], far, &(far..far + 1));
     (real.saved, real.mark, real.origin) = (Fingerprint::blank(far), far, Origin::Unmarked(far));

@@ -100,7 +100,7 @@ fn a_database_is_overwritten_for_sure_only_by_one_that_has_all_its_rows() {
     assert!(matches!(logger.last_under("a.db").1.warrant, Some(Warrant::Over(it)) if it.is_sure));
     logger.write("a.db", fresh);
     logger.rest();
-    assert!(logger.warns_of_a_fold("a.db"));
+    assert_eq!(logger.listed().len(), 2);
 }
 
 #[test]
@@ -454,7 +454,7 @@ fn a_databases_rows_show_whether_a_later_file_is_the_same_database() {
 }
 
 #[test]
-fn a_table_that_is_filled_anew_is_folded_with_a_warning() {
+fn a_table_that_is_filled_anew_stays_listed_unless_its_numbered_rows_are_of_one_moment() {
     for time in ["t * 300", "0"] {
         let mut logger = Logger::new();
         let mut sqlite = Sqlite::open(logger.path("a.db"));
@@ -467,7 +467,11 @@ fn a_table_that_is_filled_anew_is_folded_with_a_warning() {
             ));
             logger.rest();
         }
-        assert_eq!((logger.listed().len(), logger.warns_of_a_fold("a.db")), (1, true), "{time}");
+        assert_eq!(
+            (logger.listed().len(), logger.warns_of_a_fold("a.db")),
+            if time == "0" { (1, true) } else { (3, false) },
+            "{time}"
+        );
     }
 }
 
@@ -581,5 +585,37 @@ fn rows_that_are_put_in_among_earlier_ones_make_a_plain_version_unless_one_has_g
         sqlite.run("begin; delete from r where (sensor, time) = ('b', 3); insert into r values ('a', 4), ('b', 4); commit");
         logger.rest();
         assert!(logger.warns_of_a_fold("a.db"));
+    }
+}
+
+#[test]
+fn a_commit_folds_its_snapshot_unless_most_rows_of_a_table_of_readings_have_gone() {
+    let fill = |table: &str, count: u32, values: &str| {
+        format!(
+            "with recursive n(t) as (select 1 union all select t + 1 from n where t < {count}) \
+             insert into {table} select {values} from n"
+        )
+    };
+    let log = fill("r", 300, "TURN * 1000 + t, 1");
+    for (commit, count) in [
+        (format!("delete from s; {}", fill("s", 4, "t, TURN")), 1),
+        (format!("delete from s; {}", fill("s", 500, "'sensor-' || t, TURN")), 1),
+        (format!("delete from c; {}", fill("c", 32, "t, TURN")), 1),
+        (format!("{log}; delete from s; {}", fill("s", 30, "t, TURN")), 1),
+        (format!("delete from r where rowid % 50 = TURN; {log}"), 1),
+        (format!("delete from r; {log}"), 3),
+        (format!("delete from r; {}", fill("r", 24, "t, TURN")), 3),
+        (format!("delete from r; {}; {log}", fill("s", 1000, "t, TURN")), 3),
+    ] {
+        let mut logger = Logger::new();
+        let mut sqlite = Sqlite::open(logger.path("a.db"));
+        let schema = "create table r(a, b); create table s(a, b); create table c(a integer primary key, b)";
+        sqlite.run(&format!("pragma synchronous=off; {schema}"));
+        for turn in ["1", "2", "3"] {
+            sqlite.run(&format!("begin; {}; commit", commit.replace("TURN", turn)));
+            logger.restart();
+            logger.rest();
+        }
+        assert_eq!(logger.listed().len(), count, "{commit}");
     }
 }

@@ -121,13 +121,13 @@ fn assert_is_a_version_unless_it_grew(way: Way, next: &str) {
 }
 
 #[test]
-fn a_window_that_is_seen_half_written_is_a_new_version_all_the_same() {
+fn a_window_that_is_seen_half_written_leaves_the_last_one_listed() {
     let mut logger = Logger::new();
     logger.log("a.csv", &[&readings(0..600)]);
     logger.write("a.csv", readings(1..300));
     logger.round();
     logger.log("a.csv", &[&readings(300..601)]);
-    logger.assert_lists(&[("a.csv", &readings(1..601))]);
+    logger.assert_lists(&[("a.csv~", &readings(0..600)), ("a.csv", &readings(1..601))]);
 }
 
 #[test]
@@ -356,16 +356,15 @@ fn a_folder_that_is_declared_declares_its_files() {
 }
 
 #[test]
-fn a_table_that_never_grew_is_folded_with_a_warning_unless_it_is_declared_a_log() {
+fn a_table_that_never_grew_stays_listed_whether_or_not_it_is_declared_a_log() {
     for (way, is_declared) in WAYS.into_iter().flat_map(|way| [(way, false), (way, true)]) {
         let mut logger =
             Logger::with(|it| it.policy.logs.extend(is_declared.then(|| "a.csv".parse().unwrap())));
         let (first, next) = (readings(0..600), readings(600..1200));
         logger.log("a.csv", &[&first]);
         logger.supersede(way, "a.csv", &next);
-        let all = [("a.csv~", &*first), ("a.csv", &*next)];
-        logger.assert_lists(&all[usize::from(!is_declared)..]);
-        assert_eq!(logger.warns_of_a_fold("a.csv"), !is_declared);
+        logger.assert_lists(&[("a.csv~", &first), ("a.csv", &next)]);
+        assert!(!logger.warns_of_a_fold("a.csv"));
     }
 }
 
@@ -384,9 +383,89 @@ fn a_declared_log_that_is_written_again_with_equal_bytes_is_another_day() {
 
 #[test]
 fn the_unended_row_of_a_table_is_saved_before_that_is_folded() {
-    let (mut logger, first, next) = (Logger::new(), readings(0..9), readings(20..29));
+    let (mut logger, first, next) = (Logger::new(), readings(0..9), readings(2..11));
     logger.log("a.csv", &[first.trim_end()]);
     logger.supersede(Way::InPlace, "a.csv", &next);
     logger.assert_lists(&[("a.csv", &next)]);
     assert!(logger.saved.iter().any(|it| logger.bytes_up_to(it) == first.trim_end().as_bytes()));
+}
+
+/// How many files are listed once each of these has overwritten the last, so many hours later.
+fn count_listed(texts: impl IntoIterator<Item = String>, hours: u32) -> usize {
+    let mut logger = Logger::new();
+    for (text, turn) in texts.into_iter().zip(1..) {
+        logger.write_at("a.csv", &text, UNIX_EPOCH + HOUR * hours * turn + Duration::from_secs(turn.into()));
+        logger.rest();
+        logger.restart();
+        logger.rest();
+    }
+    logger.listed().len()
+}
+
+fn table(count: u32, row: impl Fn(u32) -> String) -> String {
+    String::from_iter((0..count).map(|at| row(at) + "\n"))
+}
+
+#[test]
+fn a_daily_table_stays_listed_whatever_its_rows_look_like() {
+    let forms: [fn(u32) -> String; 8] = [
+        |day| table(24, |hour| format!("101,2027,{day},{hour:02}00,1.5")),
+        |day| table(24, |hour| format!("2027-01-0{day},{hour},1.5")),
+        |day| table(24, |hour| format!("{hour},2027-01-0{day} {hour:02}:00,1.5")),
+        |day| table(24, |hour| format!("{hour:02}:00,{}", if hour == 3 { day } else { 0 })),
+        |day| table(200, |at| format!("{},1.5", day * 200 + at)),
+        |day| "# Weir\nsite,time\n".to_owned() + &table(9, |at| format!("WEIR,2027-01-0{day} 0{at}:00")),
+        |day| {
+            format!(
+                "Serial:\n2054321\n{}288 records\n",
+                readings(288 * u64::from(day)..288 * u64::from(day + 1))
+            )
+        },
+        // Midnight is in both days.
+        |day| readings(24 * u64::from(day)..24 * u64::from(day) + 25),
+    ];
+    for form in forms {
+        assert_eq!(count_listed((1..=3).map(form), 0), 3, "{}", form(1));
+    }
+}
+
+#[test]
+fn present_values_and_windows_are_versions_unless_they_stood_for_hours() {
+    let forms: [fn(u32) -> String; 4] = [
+        |turn| format!("time,level\n{}", readings(turn.into()..u64::from(turn) + 1)),
+        |turn| table(32, |channel| format!("{channel},1.{turn},{turn}")),
+        |turn| table(4, |sensor| format!("2027-01-0{turn} 12:00,sensor-{sensor},1.{turn}")),
+        |turn| readings(u64::from(turn) * 10..u64::from(turn) * 10 + 100),
+    ];
+    for form in forms {
+        assert_eq!([0, 24].map(|hours| count_listed((1..=3).map(form), hours)), [1, 3], "{}", form(1));
+    }
+}
+
+#[test]
+fn a_word_a_few_settings_and_a_table_that_only_gains_rows_are_versions_however_long_they_stood() {
+    let forms: [fn(u32) -> String; 4] = [
+        |turn| format!("{turn}\n"),
+        |turn| format!("Last sync: 12:0{turn}\nLast boot: 11:0{turn}\n"),
+        |turn| table(12, |at| format!("value_{at}={turn}")),
+        |turn| format!("{turn}00 rows\n{}{turn}00 in all\n", readings(0..u64::from(turn) * 100)),
+    ];
+    for form in forms {
+        assert_eq!(count_listed((1..=3).map(form), 24), 1, "{}", form(1));
+    }
+}
+
+#[test]
+fn a_document_that_grows_before_its_closing_lines_is_listed_once_and_stays_when_it_is_begun_again() {
+    for is_declared in [false, true] {
+        let mut logger = Logger::with(|it| it.policy.logs.extend(is_declared.then(|| "*".parse().unwrap())));
+        let track = |points: std::ops::Range<u32>| {
+            format!("<gpx>\n{}</gpx>\n", String::from_iter(points.map(|it| format!("<pt>{it}</pt>\n"))))
+        };
+        for points in [0..10, 0..20, 0..30, 30..40] {
+            logger.write("a.gpx", track(points));
+            logger.rest();
+        }
+        logger.assert_lists(&[("a.gpx~", &track(0..30)), ("a.gpx", &track(30..40))]);
+    }
 }

@@ -264,6 +264,7 @@ impl Tracker {
         let to = from.extend(&file, end)?;
         let outline =
             if is_rows { Outline::of_rows(&file, end.min(used)) } else { Outline::of_bytes(&file, used) }?;
+        let outline = if cursor.must_stay() { outline } else { outline.sampled(&file, end.min(used))? };
         let now = Stamp::of(&file)?;
         let has_only_grown = only_grows && now.is_of_the_same_file(found.stamp) && now.len >= len;
         let Some(to) = to.filter(|_| now == found.stamp || has_only_grown) else { return Ok(None) };
