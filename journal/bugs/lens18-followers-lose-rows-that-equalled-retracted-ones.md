@@ -15,3 +15,4 @@
 **Cost.** `tail --follow` does not note them. If it follows only a true copy, and the retraction of the original is undone, the rows that it left out with a warning never come.
 
 **Tests.** `testing/known/settled/lens18_followers_lose_rows_that_equalled_retracted_ones.py`, and crates/table/tests/shortcuts, the seeded property test.
+`testing/known/bugs/lens18_tail_of_a_copy_never_prints_rows_after_an_undo.py` shows what is left.

@@ -12,4 +12,4 @@
 
 **Cost.** A backup of a log whose values never change is printed again.
 
-**Tests.** The three scripts `testing/known/settled/lock7_*`.
+**Tests.** The three scripts `testing/known/settled/lock7_*`. The one in `testing/known/bugs` shows what is left.

@@ -46,6 +46,9 @@ pub struct LoggerFile {
     /// If so, the keys or the names of the files that are no copies of it, whatever rows they have.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub spares: BTreeSet<String>,
+    /// And whether it lies outside the pattern, so that equal rows may be another instrument's.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_a_stranger: bool,
     /// And what an admin settles, so that it spares all.
     #[serde(skip_serializing_if = "String::is_empty")]
     pub settled_by: String,

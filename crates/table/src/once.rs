@@ -37,6 +37,8 @@ pub struct Once<'a> {
 enum Finding {
     Rivals,
     Retracted,
+    /// The same, where nobody has said that the two files belong together.
+    RetractedStranger,
     LikeRetracted,
     UndatedRepeats,
 }
@@ -182,7 +184,9 @@ impl<'a> Once<'a> {
                 tally.files.extend((!is_retracted).then(|| record.file()));
             }
             if let Some(retracted) = retracted {
-                self.note(Finding::Retracted, record, || {
+                let finding =
+                    if retracted.is_a_stranger { Finding::RetractedStranger } else { Finding::Retracted };
+                self.note(finding, record, || {
                     format!(
                         "A row of {} was left out, since it equals a retracted one. If it is no copy, an admin can bring it back with `blindmesh settle {}`.",
                         table.files[record.file()].name, retracted.settled_by
@@ -240,6 +244,7 @@ impl<'a> Once<'a> {
                     format!("Rows differ at {first}. All are kept, since they are a correction, or two instruments.{more}"),
                 ),
                 Finding::Retracted => notes.warn("retracted", format!("{first}{more}")),
+                Finding::RetractedStranger => notes.lack("retracted", format!("{first}{more}")),
                 Finding::LikeRetracted => notes.warn(
                     "retracted",
                     format!("A row of {first} has the time and values of a retracted one, under another header. It is kept, and may be a copy.{more}"),

@@ -28,10 +28,11 @@ pub async fn retracted_beside(
             |it: &LoggerFile| if borne.contains(&it.name) { it.version.key.clone() } else { it.name.clone() };
         let (settled_by, spares) =
             (settled_by.to_string(), spares.iter().map(|&at| words(&shown[at].0)).collect());
-        (LoggerFile { is_retracted: true, settled_by, spares, ..described }, file)
+        let is_a_stranger = !is_one_of_them(&described.name);
+        (LoggerFile { is_retracted: true, is_a_stranger, settled_by, spares, ..described }, file)
     };
     let files = Vec::from_iter(shown.iter().map(|it| &it.1));
-    let all = reader.retracted_files(station, files.into_iter(), is_one_of_them).await?;
+    let all = reader.retracted_files(station, files.into_iter(), &is_one_of_them).await?;
     Ok(all.into_iter().map(describe).filter(|it| !is_no_text(&it.0.name)).collect())
 }
 

@@ -17,7 +17,9 @@ use blindmesh_node::Node;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub use client::{Client, Failure, LOOK_FOR_RUN, Receiver, Sender, cut, relay_failure};
+#[cfg(feature = "full")]
+pub use client::cut;
+pub use client::{Client, Failure, LOOK_FOR_RUN, Receiver, Sender, relay_failure};
 pub use frame::CHUNK_BYTES;
 pub(crate) use host::StandIn;
 pub use host::{Close, GoOnline, Hold};

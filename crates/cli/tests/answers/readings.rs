@@ -95,7 +95,7 @@ fn retracted_rows_are_left_out_of_a_copy_under_any_name_until_that_is_settled() 
     assert_eq!(numbers(station.analyst(), &["*/level*", "--columns", "number"])?.1, Vec::from_iter(10..20));
     let (code, numbers_left, said) = numbers(station.analyst(), &["*/copy*"])?;
     assert!(
-        code == 0 && numbers_left.into_iter().eq(10..25) && said.contains("equals a retracted one"),
+        code == UNHEALTHY && numbers_left.into_iter().eq(10..25) && said.contains("equals a retracted one"),
         "{said}"
     );
     succeed(station.analyst(), &["settle", &wrong])?;
