@@ -27,6 +27,15 @@ Each page begins with its status: current, replaced by another page, replaced in
 | [Quick queries](quick-queries.md) | A librarian notes the times of rows, small files are listed and unpacked side by side, and what a row and a first round cost |
 | [Rows are a query](rows.md) | A parser for loggers' text, a table in bounded memory, and a follower that remembers no row |
 | [Trials and standbys](trials-and-standbys.md) | A last call before a pass, and telling a power cut from a crash, under an old launcher |
+| [Proving confirmed and lost](proving-confirmed-and-lost.md) | A stored proof for each, and a third state for what is not found |
+| [A share of time for chores](a-share-of-time-for-chores.md) | Why the mesh collapsed under overload, and what broke the loop |
+| [A file's identity](a-files-identity.md) | One type for mount, inode and birth |
+| [Keeping what a scan saw](keeping-what-a-scan-saw.md) | Unended rows, the kernel's notifications, and short boots |
+| [Tables that stay](tables-that-stay.md) | Which overwritten files stay listed |
+| [Free room](free-room.md) | Spare copies count as free, and the logger keeps its part |
+| [Rows by evidence](rows-by-evidence.md) | A table's time and header from many rows, and not the first |
+| [Shortcuts equal the plain answer](shortcuts-equal-the-plain-answer.md) | Periods, caches, followers and Parquet folders against one property |
+| [Every write opens](every-write-opens.md) | Envelopes with every carrier, the last laptop, awaited removals and wills |
 | [Guests](guests.md) | Who seals a station's seeds to a guest, which invitation counts, and what `du` adds up |
 | [A rescue from several folders](rescue-from-several.md) | Merging folders, and saying what none of them has |
 | [One protocol](one-protocol.md) | Why older programs are no longer served, and how a version can grow |
