@@ -128,6 +128,8 @@ fn a_file_whose_base_every_archive_has_lost_is_sent_whole_though_it_never_change
     site.gateway().start()?;
     wait_until("it to be saved again", || Ok(site.versions("a.nc").is_ok_and(|ids| ids[0] != orphan)))?;
     site.analyst().stop();
-    site.fails_until_written_off()?;
+    let said = site.gateway().sync().expect_err("the loss is not written off").to_string();
+    assert!(said.contains("every archive has lost"), "{said}");
+    site.gateway().output(site.gateway().plain_command(["write-off"]))?;
     site.wait_to_read_after_rot("a.nc", &file)
 }
