@@ -59,6 +59,16 @@ impl Clock {
         }
     }
 
+    /// Whether it has read a time from a count since 1970 with fewer digits than today's.
+    #[inline]
+    pub fn is_short_count(&self, time: Time) -> bool {
+        self.counts_since_1970() && time != Time::None && !time.is_dated()
+    }
+
+    pub fn counts_since_1970(&self) -> bool {
+        matches!(self, Self::Date(Dated { count: Some(Count::Since1970(_)), .. }))
+    }
+
     pub fn first_column(&self) -> usize {
         match self {
             Self::Date(it) => it.date,

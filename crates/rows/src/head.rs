@@ -49,13 +49,20 @@ impl Head {
             let above = (0..head.lines).filter(|&at| !lines[at].trim().is_empty());
             let dated_at = |at: usize| DatedLine::of(lines[at].trim_start_matches('#'), head.separator);
             let above = Vec::from_iter(above.map(|at| (at, dated_at(at))));
+            let mut has_a_lone_line = false;
             let table = (0..above.len()).filter(|&it| !is_a_comment(lines[above[it].0])).find_map(|start| {
                 let first = above[start].1.as_ref()?;
                 let run = above[start..]
                     .iter()
                     .map_while(|(at, it)| Some((*at, it.as_ref().filter(|it| first.is_shaped_as(it))?)));
-                let is_headed =
-                    above[..start].iter().rev().take(HEADER_LINES).any(|it| first.is_under(lines[it.0]));
+                let names = above[..start].iter().rev().take(HEADER_LINES).find_map(|it| first.headings_in(lines[it.0]));
+                // One line under names of its own may as well say where the logger stands, and who read it out.
+                let is_like_the_table = |names: &Cells| {
+                    head.header.shares_a_name_with(&Header::of(names.iter().map(str::to_owned).collect()))
+                        && !head.rows.is_some_and(|it| first.is_wordier_than(it))
+                };
+                let is_headed = names.as_ref().is_some_and(|it| run.clone().nth(1).is_some() || is_like_the_table(it));
+                has_a_lone_line |= names.is_some() && !is_headed;
                 let goes_on = run.clone().nth(1).is_some_and(|next| first.goes_on_in(next.1));
                 run.last().filter(|_| is_headed || goes_on).map(|it| it.0 + 1)
             });
@@ -66,8 +73,9 @@ impl Head {
             let is_doubtful = |(at, line): &(usize, Option<DatedLine>)| match (line, head.rows) {
                 (None, _) => false,
                 (Some(line), None) => line.has_a_number(),
+                (Some(line), Some(rows)) if line.is_a_note_on(rows) => false,
                 (Some(line), Some(rows)) if is_a_comment(lines[*at]) => {
-                    line.has_a_number() && line.fits(rows)
+                    line.has_a_number() && line.fits(rows) && !line.is_wordier_than(rows)
                 }
                 (Some(line), Some(rows)) => {
                     let widths = [rows.width, head.header.headings.len()];
@@ -75,6 +83,7 @@ impl Head {
                 }
             };
             head.doubtful = above.iter().filter(|it| is_doubtful(it)).map(|it| it.0).collect();
+            head.header.has_a_dated_preamble = has_a_lone_line;
             return Some(head);
         }
     }
@@ -192,6 +201,7 @@ impl Head {
             instrument: format!("{} {}", about.get(3), about.get(7)),
             is_strict: true,
             has_new_names: false,
+            has_a_dated_preamble: false,
         };
         Self::new(separator, header, lines, seen.iter().find(|it| it.at >= lines))
     }

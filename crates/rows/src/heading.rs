@@ -26,20 +26,16 @@ const TIME_WORDS: [&str; 17] = [
 /// They say how a time is written, and not what it is the time of.
 const PLAIN_WORDS: [&str; 8] = ["and", "in", "gmt", "local", "standard", "iso", "hhmm", "hhmmss"];
 
-const OTHER_TIMES: [&str; 12] = [
-    "end",
-    "stop",
-    "to",
-    "off",
-    "cal",
-    "calibration",
-    "calibrated",
-    "change",
-    "modified",
-    "updated",
-    "analysis",
-    "expiry",
+/// When something was done to the sensor.
+const UPKEEP: [&str; 9] = [
+    "cal", "calibration", "calibrated", "expiry", "install", "installed", "installation", "deployed", "deployment",
 ];
+/// The second of a row's two times, if it has two.
+const LATER: [&str; 8] = ["end", "stop", "to", "off", "change", "modified", "updated", "analysis"];
+const STARTS: [&str; 7] = ["start", "started", "starting", "begin", "beginning", "from", "on"];
+/// Digits under a heading that ends so are a name, and no amount.
+const NAMES: [&str; 12] =
+    ["id", "code", "sensor", "site", "station", "serial", "sn", "tag", "device", "node", "address", "status"];
 
 /// The start of a heading, by which a message or a person names a column.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -87,12 +83,44 @@ pub fn names_the_time(heading: &str) -> bool {
     (names_a_time(name) || has_word(name, &["hhmm", "hhmmss"])) && words(name).all(is_plain)
 }
 
-/// Whether it names an interval's end, or when something was done to the sensor or the record, as `LastChangeDate` does.
-pub fn names_another_time(heading: &str) -> bool {
+/// Whether it says when something was done to the sensor, as `cal_date` does.
+pub fn names_upkeep(heading: &str) -> bool {
+    has_part(heading, &UPKEEP)
+}
+
+/// Whether it names an interval's end, or when something was done to the record, as `LastChangeDate` does.
+pub fn names_a_later_time(heading: &str) -> bool {
+    has_part(heading, &LATER)
+}
+
+pub fn names_a_start(heading: &str) -> bool {
+    has_part(heading, &STARTS)
+}
+
+/// Whether its column says which thing a row is of, as `sensor_id` does.
+pub fn names_a_code(heading: &str) -> bool {
+    words(heading).last().is_some_and(|it| is_any(it, &NAMES))
+}
+
+/// Whether two cells are likelier to be headings, as `timestamp,temp` are, than a message, as `Time,synchronised` is.
+pub fn are_two_headings(first: &str, second: &str) -> bool {
+    const STATES: [&str; 8] = ["set", "reset", "ok", "sync", "lost", "error", "invalid", "out"];
+    let is_a_state = |word: &str| {
+        let word = word.to_lowercase();
+        is_any(&word, &STATES) || word.len() > 4 && word.ends_with("ed") && !word.ends_with("eed")
+    };
+    let is_a_sentence = is_any(first, &["time", "date"])
+        && first.starts_with(char::is_uppercase)
+        && second.starts_with(char::is_lowercase);
+    names_only_a_time(first) && !is_a_sentence && !words(second).any(is_a_state)
+}
+
+/// As `has_word`, but a capital begins a word too.
+fn has_part(heading: &str, any: &[&str]) -> bool {
     let is_one = |word: &str| {
         let humps = word.match_indices(char::is_uppercase).map(|it| it.0).chain([word.len()]);
         let mut parts = humps.scan(0, |from, to| Some(&word[std::mem::replace(from, to)..to]));
-        is_any(word, &OTHER_TIMES) || parts.any(|it| is_any(it, &OTHER_TIMES))
+        is_any(word, any) || parts.any(|it| is_any(it, any))
     };
     words(heading).any(is_one)
 }

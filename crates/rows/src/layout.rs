@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use crate::cells::Cells;
-use crate::heading::{names_a_time, names_the_time};
+use crate::heading::{names_a_code, names_a_time, names_the_time};
 use crate::row::seed;
 use crate::timing::{TimeColumn, Timing};
 use crate::value::{Decimal, is_a_code, is_a_number};
@@ -18,7 +18,7 @@ pub struct Column {
     /// What the header's line of units says, or nothing.
     pub unit: String,
     pub(crate) cell: usize,
-    /// Whether it has such values as `00A0`, so that `0010` is no number either.
+    /// Whether it has such values as `00A0`, or such a heading as `sensor_id`, so that `0010` is no number either.
     pub(crate) has_codes: bool,
     pub(crate) seed: u64,
 }
@@ -65,6 +65,8 @@ pub struct Header {
     pub is_strict: bool,
     /// Whether it follows a header with which it has no name in common, and so may be a message.
     pub has_new_names: bool,
+    /// Whether a line above it may be a table of one row.
+    pub has_a_dated_preamble: bool,
 }
 
 impl Header {
@@ -75,6 +77,7 @@ impl Header {
             instrument: String::new(),
             is_strict: false,
             has_new_names: false,
+            has_a_dated_preamble: false,
         }
     }
 
@@ -157,9 +160,12 @@ impl Layout {
         };
         let has_codes = |at: usize| {
             let cells = || rows.iter().map(|it| it.get(at)).filter(|it| !it.is_empty());
-            cells().find(|it| is_a_code(it)).is_some_and(|code| cells().all(|it| it.len() == code.len()))
+            let is_named = bare.header.headings.get(at).is_some_and(|it| names_a_code(it));
+            is_named || cells().find(|it| is_a_code(it)).is_some_and(|code| cells().all(|it| it.len() == code.len()))
         };
-        bare.with_columns(named.max(usual).max(earlier.map_or(0, |it| it.width)), has_codes)
+        let width = named.max(usual).max(earlier.map_or(0, |it| it.width));
+        let coded = Vec::from_iter((0..width).map(has_codes));
+        bare.with_columns(width, |at| coded[at])
     }
 
     /// For a row with more values than those before it.

@@ -48,4 +48,4 @@ pub use timing::TimeColumn;
 pub use value::Value;
 
 /// Whatever is kept of this crate's answers is marked with this. Raise it when any text would be read differently.
-pub const VERSION: u32 = 3;
+pub const VERSION: u32 = 4;

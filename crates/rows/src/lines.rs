@@ -10,6 +10,8 @@ use crate::line::Why;
 /// A longer line is cut here, and is not understood.
 pub const MAX_LINE_BYTES: usize = 1 << 20;
 const STEP_BYTES: usize = 32 << 10;
+/// A card loses no less at once, so fewer zeros may be the padding of a record.
+const SECTOR_BYTES: usize = 512;
 const GZIP: &[u8] = b"\x1f\x8b";
 const ARRAY: &str = "one JSON array, and not an object on each line";
 const NOT_TEXT: [(&[u8], &str); 14] = [
@@ -52,17 +54,25 @@ pub enum Ending {
     Holed,
     /// Zero bytes stand before it, and perhaps in place of its start.
     AfterZeros,
+    /// A few zero bytes end it. That is a hole, unless its logger pads each record.
+    Padded,
+    /// A few stand before it.
+    AfterPadding,
 }
 
 impl Ending {
     /// Why such a line cannot be read, whatever it has.
     pub fn damage(self) -> Option<Why> {
         match self {
-            Self::Whole | Self::Unended | Self::AfterZeros => None,
+            Self::Whole | Self::Unended | Self::AfterZeros | Self::AfterPadding => None,
             Self::Torn => Some(Why::Torn),
             Self::TooLong => Some(Why::TooLong),
-            Self::Holed => Some(Why::Zeros),
+            Self::Holed | Self::Padded => Some(Why::Zeros),
         }
+    }
+
+    pub fn may_be_padding(self) -> bool {
+        matches!(self, Self::Padded | Self::AfterPadding)
     }
 
     pub fn is_sound(self) -> bool {
@@ -228,10 +238,16 @@ impl Text {
             return;
         }
         let (is_at_its_start, is_at_its_end) = (self.open.is_empty(), text.starts_with(['\r', '\n']));
-        if std::mem::take(&mut self.zeros) == 1 && (is_at_its_start || is_at_its_end) {
+        let zeros = std::mem::take(&mut self.zeros);
+        let are_few = zeros < SECTOR_BYTES;
+        if zeros == 1 && (is_at_its_start || is_at_its_end) {
             return;
         } else if is_at_its_start && !is_at_its_end {
-            self.ending = if self.ending == Ending::Whole { Ending::AfterZeros } else { self.ending };
+            if self.ending == Ending::Whole {
+                self.ending = if are_few { Ending::AfterPadding } else { Ending::AfterZeros };
+            }
+        } else if are_few && is_at_its_end && !is_at_its_start && matches!(self.ending, Ending::Whole | Ending::AfterPadding) {
+            self.ending = Ending::Padded;
         } else if self.ending != Ending::TooLong {
             self.ending = Ending::Holed;
             self.extend("\u{2400}");

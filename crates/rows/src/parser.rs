@@ -57,6 +57,8 @@ struct Table {
     freed: VecDeque<(String, Ending)>,
     body: Option<Body>,
     is_binary: bool,
+    /// Whether its first lines have shown that its logger fills each record up with zero bytes.
+    is_padded: bool,
     cells: Cells,
 }
 
@@ -105,6 +107,7 @@ impl Parser {
             freed: VecDeque::new(),
             body: None,
             is_binary: false,
+            is_padded: false,
             cells: Cells::default(),
         };
         Self {
@@ -190,6 +193,7 @@ impl Parser {
 
 impl Table {
     fn take(&mut self, text: &str, ending: Ending, sink: Sink) {
+        let ending = if self.is_padded && ending.may_be_padding() { Ending::Whole } else { ending };
         if !(self.is_binary || self.held.lines.is_empty() && self.tell(text, ending, true, sink)) {
             self.hold(text.to_owned(), ending, sink);
             self.take_freed(sink);
@@ -237,7 +241,11 @@ impl Table {
 
     /// Says whether the lines that are held have shown what was awaited. They are then told, or freed.
     fn decide(&mut self, haste: Haste, sink: Sink) -> bool {
-        let held = std::mem::take(&mut self.held);
+        let mut held = std::mem::take(&mut self.held);
+        if self.body.is_none() && held.is_padded() {
+            self.is_padded = true;
+            held.lines.iter_mut().filter(|it| it.1.may_be_padding()).for_each(|it| it.1 = Ending::Whole);
+        }
         let told = match held.awaited {
             Awaited::Header => self.find_header(&held, haste, sink),
             Awaited::Layout => self.find_layout(&held, haste).then_some(0),
@@ -264,7 +272,7 @@ impl Table {
     /// Tells the lines that are a header, or that only looked like the start of one. Says how many it has told.
     fn find_header(&mut self, held: &Held, haste: Haste, sink: Sink) -> Option<usize> {
         // An unended line may be a header, or the only row that shows what the lines above it are.
-        let texts = held.texts(|it| it.is_sound() || it == Ending::Holed);
+        let texts = held.texts(|it| it.is_sound() || matches!(it, Ending::Holed | Ending::Padded));
         let Some(body) = &mut self.body else { return self.find_first_header(held, &texts, haste, sink) };
         let names = body.first_names_in(&texts);
         let mut judged = names.map_or(texts.len(), |it| it.max(1));
@@ -346,7 +354,8 @@ impl Table {
         };
         let kind = match read {
             Ok((layout, time)) => {
-                let row = Row { layout, time, cells, follows_zeros: ending == Ending::AfterZeros };
+                let follows_zeros = matches!(ending, Ending::AfterZeros | Ending::AfterPadding);
+ let row = Row { layout, time, cells, follows_zeros };
                 match options.order.map_or(Some(row), |it| row.in_order(it)) {
                     // Only a date that stands first shows that the zeros have left the line's start alone.
                     _ if row.follows_zeros && !row.begins_with_its_date(text) => {
@@ -376,6 +385,12 @@ impl Table {
 }
 
 impl Held {
+    /// Whether zeros stand between most of its lines, which no loss of power brings about.
+    fn is_padded(&self) -> bool {
+        let padded = self.lines.iter().filter(|it| it.1.may_be_padding()).count();
+        padded > 1 && padded * 2 > self.lines.iter().filter(|it| it.0.bytes().any(|it| it.is_ascii_digit())).count()
+    }
+
     /// One for each line. That of a line which is no evidence is empty.
     fn texts(&self, is_evidence: impl Fn(Ending) -> bool) -> Vec<&str> {
         self.lines.iter().map(|(text, ending)| if is_evidence(*ending) { &**text } else { "" }).collect()

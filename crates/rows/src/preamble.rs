@@ -4,7 +4,13 @@ use crate::cells::{Cells, Splitter};
 use crate::head::{SEPARATORS, is_a_value};
 use crate::heading::{is_any, names_a_time, names_the_time};
 use crate::time::{Count, OfDay, Time};
-use crate::value::is_a_number;
+use crate::value::{Decimal, Value, is_a_number};
+
+/// A line of a preamble may begin with one.
+const LABELS: [&str; 14] = [
+    "start", "started", "stop", "end", "exported", "created", "downloaded", "launched", "calibrated", "serial", "max", "min",
+    "offset", "date",
+];
 
 /// A line that has a date and another value, as a row has.
 pub struct DatedLine {
@@ -18,11 +24,12 @@ pub struct DatedLine {
 pub struct Shape {
     pub width: usize,
     pub date: Option<usize>,
+    words: usize,
 }
 
 impl Shape {
     pub fn of(row: &Cells) -> Self {
-        Self { width: row.width(), date: row.iter().position(is_a_date) }
+        Self { width: row.width(), date: row.iter().position(is_a_date), words: words_in(row) }
     }
 }
 
@@ -66,6 +73,17 @@ impl DatedLine {
         self.is_as_wide_as(rows.width) && rows.date == Some(self.date)
     }
 
+    /// Whether it has more words than some rows have, or a label.
+    pub fn is_wordier_than(&self, rows: Shape) -> bool {
+        rows.date.is_some() && (words_in(&self.cells) > rows.words || is_any(self.cells.get(0), &LABELS))
+    }
+
+    /// Whether it says something of a table, as `Start,2026-05-04 08:00,600` does, and is not one of its rows in any order.
+    pub fn is_a_note_on(&self, rows: Shape) -> bool {
+        let is_labelled = is_any(self.cells.get(0), &LABELS) && words_in(&self.cells) > rows.words;
+        self.is_wordier_than(rows) && (is_labelled || !self.fits(rows))
+    }
+
     pub fn begins_with_its_date(&self) -> bool {
         self.date == 0
     }
@@ -81,14 +99,19 @@ impl DatedLine {
             && (is_a_value(first) && is_a_value(next_first) || first == next_first && self.has_hours())
     }
 
-    /// Whether a line is its headings, with the date's called plainly that.
-    pub fn is_under(&self, line: &str) -> bool {
+    /// Its headings, if a line is those, with the date's called plainly that.
+    pub fn headings_in(&self, line: &str) -> Option<Cells> {
         let mut names = Cells::default();
-        Splitter::new(self.separator).split(line, &mut names)
+        let are_they = Splitter::new(self.separator).split(line, &mut names)
             && self.is_as_wide_as(names.width())
             && names_the_time(names.get(self.date))
-            && !names.iter().any(is_a_value)
+            && !names.iter().any(is_a_value);
+        are_they.then_some(names)
     }
+}
+
+fn words_in(cells: &Cells) -> usize {
+    cells.iter().filter(|it| Value::of(it, Decimal::Point) != Value::Empty && !is_a_value(it)).count()
 }
 
 /// An eight-digit number is more often a serial number.

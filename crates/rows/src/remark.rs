@@ -16,6 +16,14 @@ pub enum Remark {
     Yyyymmddhh(Heading),
     #[error("is dated by {0}, and not by {1}, which is within a day of it. --time chooses")]
     NearTimes(Heading, Heading),
+    #[error("does not have its time of day from {0}, which stands beside its date. --time chooses")]
+    OtherHours(Heading),
+    #[error("has its hour as it is written, since nothing shows that the AM or PM in {0} belongs to it")]
+    OtherHalf(Heading),
+    #[error("counts its time with too few digits for today, so its clock was reset, or the line has lost some")]
+    ShortCount,
+    #[error("is under a preamble that has one dated line under names of its own, which was taken for no reading")]
+    DatedPreamble,
     #[error("is under a line that was taken for new headings, though it has none of the earlier ones")]
     NewNames,
     #[error("lacks a value, and blanks do not show which, so its others may be in the wrong columns")]

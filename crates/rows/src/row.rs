@@ -12,6 +12,8 @@ use crate::time::{DateOrder, Time};
 use crate::value::Value;
 use crate::zone;
 
+const DAY_MICROS: i64 = 86_400_000_000;
+
 /// A hash of what makes a row the row that it is. It is fast, and would not withstand someone who chose the rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RowId(pub u128);
@@ -46,14 +48,17 @@ impl<'a> Row<'a> {
         let hours = timing.hours.as_ref().filter(|_| self.time.has_no_time_of_day());
         (self.follows_zeros.then_some(&Remark::AfterZeros))
             .or((self.layout.is_spaced && self.is_short()).then_some(&Remark::Shifted))
+            .or(timing.clock.as_ref().is_some_and(|it| it.is_short_count(self.time)).then_some(&Remark::ShortCount))
             .or(hours.map(|it| &it.remark))
             .or(timing.assumed.as_ref())
             .or(self.layout.header.has_new_names.then_some(&Remark::NewNames))
+            .or(self.layout.header.has_a_dated_preamble.then_some(&Remark::DatedPreamble))
     }
 
     /// Its clock's offset, by `zone` if its file gives none, and whether that clock shows its time twice.
     ///
-    /// The second time round is known by the row before it, which is not earlier. `previous` has the instants that that
+    /// The second time round is known by the row before it, which is not earlier, or which is later still if the
+    /// newest row comes first. `previous` has the instants that that
     /// row can be of, in microseconds since 1970.
     pub fn offset(&self, zone: Option<&TimeZone>, previous: &[i64]) -> (Option<Offset>, bool) {
         let Time::Known(stamp) = self.time else { return (None, false) };
@@ -64,8 +69,13 @@ impl<'a> Row<'a> {
         let (first, again) = zone::offsets(rules, stamp.civil);
         let Some(again) = again.filter(|_| !stamp.is_a_day) else { return (Some(first), false) };
         let at = |offset: Offset| stamp.civil_micros() - i64::from(offset.seconds()) * 1_000_000;
-        let since = at(first) + i64::from(self.layout.timing.has_shared_times);
-        (Some(if previous.iter().any(|it| (since..=at(again)).contains(it)) { again } else { first }), true)
+        let shared = i64::from(self.layout.timing.has_shared_times);
+        let before = if self.layout.timing.runs_backwards {
+            at(again) + 1 - shared..=at(again) + DAY_MICROS
+        } else {
+            at(first) + shared..=at(again)
+        };
+        (Some(if previous.iter().any(|it| before.contains(it)) { again } else { first }), true)
     }
 
     /// Whether nothing can be missing from the start of its line.
@@ -103,7 +113,10 @@ impl<'a> Row<'a> {
         let is_text = || {
             let text = self.text(column);
             let is_a_string = self.cells.is_a_string(column.cell);
-            let is_like_a_code = || matches!(text.as_bytes(), [b'0', b'0'..=b'9', ..] | [_, b'e', ..]);
+            let is_like_a_code = || {
+                matches!(text.as_bytes(), [b'0', b'0'..=b'9', ..] | [_, b'e' | b'E', ..] | [_, _, b'e' | b'E', _])
+                    && text.bytes().all(|it| it.is_ascii_hexdigit())
+            };
             is_a_string && self.layout.has_bare_numbers
                 || (is_a_string || column.has_codes) && is_like_a_code()
         };

@@ -4,10 +4,11 @@
 
 use crate::cells::Cells;
 use crate::clock::{Clock, Dated, Spelling};
-use crate::heading::{Heading, has_word, is_any, names_a_time, names_another_time, names_the_time};
+use crate::heading::{Heading, has_word, is_any, names_a_later_time, names_a_start, names_a_time, names_the_time, names_upkeep};
 use crate::layout::Header;
 use crate::remark::Remark;
 use crate::time::{self, Count, OfDay, Time};
+use crate::value::is_a_number;
 use crate::zone::Zone;
 
 const PARTS: [&[&str]; 6] = [
@@ -19,8 +20,9 @@ const PARTS: [&[&str]; 6] = [
     &["second", "sec", "ss"],
 ];
 /// A column with such a word is a length of time, or says when something happened in a day.
-const OTHER_HOURS: [&str; 10] =
-    ["duration", "elapsed", "interval", "uptime", "runtime", "max", "peak", "gust", "sunrise", "sunset"];
+const OTHER_HOURS: [&str; 9] =
+    ["duration", "elapsed", "uptime", "runtime", "max", "peak", "gust", "sunrise", "sunset"];
+const HALVES: [&str; 7] = ["am", "pm", "ampm", "meridiem", "meridian", "period", "half"];
 /// Two times that are no further apart may be one moment in two zones, or a day and a time in it.
 const NEAR_MICROS: u64 = 26 * 3_600_000_000;
 
@@ -48,6 +50,8 @@ pub struct Timing {
     pub hours: Option<Hours>,
     /// Whether rows share their times, as those of several sensors do.
     pub has_shared_times: bool,
+    /// Whether the newest row comes first.
+    pub runs_backwards: bool,
     /// With no clock, what a later row might make one of: the columns that may count time, and those of a date's parts.
     spare: (Vec<usize>, Option<Clock>),
 }
@@ -63,7 +67,7 @@ pub struct Hours {
 /// How well a heading shows that its column is the row's own time.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Rank {
-    /// Such as `cal_date` or `end`, or a number that only looks like a time.
+    /// Such as `cal_date`, an `end` after another time, or a number that only looks like a time.
     Unlikely,
     Unnamed,
     /// Such as `sample_date`, or the first column.
@@ -106,10 +110,13 @@ impl Timing {
         let mut others = readings.iter().filter(|it| it.may_replace(&best));
         let rivals = others.clone().find(|it| !it.is_near(&best) && asked != TimeColumn::Likeliest);
         let near = others.find(|it| it.is_near(&best) && !it.keeps_step_with(&best));
+        let is_too_coarse = best.is_of_days() && best.repeats() > 0 && best.rank != Rank::Asked;
+        let near = near.or_else(|| readings.iter().find(|it| is_too_coarse && it.refines(&best)));
         Self {
             rivals: rivals.map(|it| names(it).into()),
             assumed: best.assumed.or(near.map(names).map(|[used, other]| Remark::NearTimes(used, other))),
             has_shared_times: best.repeats() > 1,
+            runs_backwards: best.steps().filter(|it| *it < 0).count() > best.steps().filter(|it| *it > 0).count(),
             clock: Some(best.clock),
             hours: best.hours,
             spare: Default::default(),
@@ -142,20 +149,26 @@ impl Timing {
     }
 }
 
-/// Of the best ranked, the first that moves on, and has a time of day.
+/// The first that is likely, unless another has a better heading, or moves on where it does not.
+///
+/// A file of one row, or of one moment, must be read as a longer one is, so a time of day counts before any movement.
 fn best_of(readings: &[Reading]) -> Option<usize> {
-    let best =
+    let ranked =
         (0..readings.len()).rev().max_by_key(|&at| (readings[at].rank, !readings[at].stands_still()))?;
-    let is_finer = |it: &Reading| {
-        it.rank >= Rank::Named
-            && !it.is_of_days()
-            && it.is_near(&readings[best])
-            && (it.clock.first_column() == 0
-                || it.rank == readings[best].rank
-                || readings[best].repeats() > 0)
+    let best = &readings[ranked];
+    let Some(plain) = readings.iter().position(|it| it.rank > Rank::Unlikely && best.rank != Rank::Asked) else {
+        return Some(ranked);
     };
-    let may_be_refined = readings[best].is_of_days() && readings[best].rank != Rank::Asked;
-    Some(readings.iter().position(|it| may_be_refined && is_finer(it)).unwrap_or(best))
+    let first = &readings[plain];
+    let is_finer = best.is_of_days() && !first.is_of_days();
+    let alone_moves_on = best.stands_still() && !first.stands_still();
+    let stands = if best.rank == Rank::TheTime {
+        is_finer && (alone_moves_on || first.is_near(best))
+    } else {
+        is_finer || alone_moves_on
+    };
+    let finer = || readings.iter().position(|it| it.rank == best.rank && it.refines(best));
+    Some(if stands { plain } else { finer().unwrap_or(ranked) })
 }
 
 impl Reading {
@@ -176,14 +189,27 @@ impl Reading {
         self.known().all(Time::has_no_time_of_day)
     }
 
+    /// From each row to the next.
+    fn steps(&self) -> impl Iterator<Item = i64> {
+        let micros = self.known().filter_map(|it| it.stamps().next()).map(|it| it.civil_micros());
+        micros.scan(None, |last, it| Some(last.replace(it).map(|last| it - last))).flatten()
+    }
+
+    /// Whether it has a time in each of the other's days.
+    fn refines(&self, other: &Self) -> bool {
+        self.rank >= Rank::Named && other.is_of_days() && !self.is_of_days() && self.is_near(other)
+    }
+
     /// Whether it has as good a claim to be the time.
     fn may_replace(&self, best: &Self) -> bool {
         let is_as_full = self.known().count() >= best.known().count();
+        let is_plainer = self.rank > Rank::Unlikely && self.clock.first_column() < best.clock.first_column();
         match (self.stands_still(), best.stands_still()) {
             _ if best.rank == Rank::Asked || !is_as_full => false,
             (true, false) => false,
-            (false, true) => self.rank >= best.rank.min(Rank::Named) && !self.is_near(best),
-            _ => self.rank >= best.rank,
+            (false, true) => (is_plainer || self.rank >= best.rank.min(Rank::Named)) && !self.is_near(best),
+            _ if self.is_of_days() == best.is_of_days() => self.rank >= best.rank,
+            _ => is_plainer && self.rank >= best.rank || !self.is_of_days() && (is_plainer || self.rank >= best.rank),
         }
     }
 
@@ -234,6 +260,21 @@ impl Evidence<'_> {
         let is_fixed = self.header.is_strict && self.heading(0) == "TIMESTAMP";
         let columns = (0..self.width()).filter(|&at| !is_fixed || at == 0 || is_asked(at));
         let mut readings = Vec::from_iter(columns.filter_map(|at| self.reading_at(at, is_asked(at), asked)));
+        // An end, or a count that may be an uptime, gives way only to a time that stands before it.
+        if let Some(plain) = readings.iter().position(|it| it.rank > Rank::Unlikely) {
+            let (earlier, later) = readings.split_at_mut(plain + 1);
+            let first = &earlier[plain];
+            for it in later.iter_mut().filter(|it| it.rank != Rank::Asked) {
+                let is_an_uptime = it.clock.counts_since_1970()
+                    && !first.clock.counts_since_1970()
+                    && !first.is_of_days()
+                    && !first.stands_still()
+                    && !it.is_near(first);
+                if is_an_uptime || it.rank < Rank::TheTime && names_a_later_time(self.heading(it.clock.first_column())) {
+                    it.rank = Rank::Unlikely;
+                }
+            }
+        }
         // With no heading to say so, a number is the time only if no date contradicts it.
         if let [first, others @ ..] = &mut readings[..]
             && matches!(first.clock, Clock::Date(Dated { count: Some(_), .. }))
@@ -274,7 +315,7 @@ impl Evidence<'_> {
             () if is_asked => Rank::Asked,
             () if names_the_time(heading) => Rank::TheTime,
             () if !is_usual && at > 0 && !names_a_time(heading) => return None,
-            () if !is_usual || names_another_time(heading) => Rank::Unlikely,
+            () if !is_usual || names_upkeep(heading) => Rank::Unlikely,
             () if at == 0 || names_a_time(heading) => Rank::Named,
             () => Rank::Unnamed,
         };
@@ -290,11 +331,27 @@ impl Evidence<'_> {
             hours = Some(Hours { column, remark: Remark::NoTimeOfDay(name), is_empty });
         }
         let last = dated.of_day.map_or(at, |it| it.0);
-        dated.half = Some(last + 1).filter(|&it| (!are_days || last != at) && self.has_halves(it));
+        let beside = Heading::at(&self.header.headings, at + 1);
+        // A duration beside the date is worth a word only if the rows then have nothing to tell them apart.
+        let is_missed = || match last == at {
+            true => dates.windows(2).any(|it| it[0] == it[1]),
+            false => !has_word(self.heading(at + 1), &OTHER_HOURS) && !self.is_a_fixed_interval(at + 1)
+                && asked != TimeColumn::Named(Heading::at(&self.header.headings, last)),
+        };
+        if are_days && last != at + 1 && self.has_hours(at + 1) && is_missed() {
+            assumed = assumed.or(Some(Remark::OtherHours(beside)));
+        }
+        if !are_days || last != at {
+            match self.halves_belong(&dated, last + 1) {
+                Some(belong) => dated.half = belong.then_some(last + 1),
+                None => assumed = assumed.or(Some(Remark::OtherHalf(Heading::at(&self.header.headings, last + 1)))),
+            }
+        }
         let unit = |at: usize| self.header.units.get(at).map_or("", String::as_str);
         dated.zone =
             [self.heading(last), heading, unit(last), unit(at)].into_iter().find_map(Zone::in_heading);
-        dated.zone_column = self.column_of_zones(at);
+        // Beside a time that says its own zone, such a column has that of the site.
+        dated.zone_column = self.column_of_zones(at).filter(|_| !matches!(dated.zone, Some(Zone::Fixed(_))));
         dated.has_bare_midnights = dated.zone.is_some() && last == at && !are_days;
         Some(Reading { assumed, hours, ..self.read(Clock::Date(dated), rank) })
     }
@@ -319,12 +376,12 @@ impl Evidence<'_> {
                 let numbers = Vec::from_iter(self.filled(at).filter_map(|it| it.parse::<u64>().ok()));
                 let since_1970 = votes.iter().map(|it| it.0).find(|it| *it != Count::Packed);
                 let ends_a_day = numbers.windows(2).any(|it| it[0] % 100 > it[1] % 100 && it[0] < it[1]);
+                let is_not_yet = numbers.iter().all(|it| *it >= 1_900_000_000);
                 if has_word(self.heading(at), &["epoch", "unix", "unixtime", "s", "sec", "seconds"]) {
                     (since_1970, None)
-                } else if ends_a_day && numbers.len() > 3 {
+                } else if ends_a_day && numbers.len() > 3 && (is_not_yet || self.is_hourly(at)) {
                     (Some(Count::Packed), None)
-                } else if votes.iter().any(|it| it.0 == Count::Packed)
-                    && numbers.iter().all(|it| *it >= 1_900_000_000)
+                } else if votes.iter().any(|it| it.0 == Count::Packed) && is_not_yet
                 {
                     (Some(Count::Packed), Some(Remark::Yyyymmddhh(Heading::at(&self.header.headings, at))))
                 } else {
@@ -332,6 +389,29 @@ impl Evidence<'_> {
                 }
             }
         }
+    }
+
+    /// Whether a column, if read as yyyymmddhh, mostly goes on by one step of under a day.
+    fn is_hourly(&self, at: usize) -> bool {
+        let clock = Clock::Date(Dated { date: at, count: Some(Count::Packed), ..Dated::default() });
+        let steps = Vec::from_iter(self.read(clock, Rank::Unlikely).steps().filter(|it| *it != 0));
+        let least = steps.iter().min().filter(|it| (0..86_400_000_000).contains(*it));
+        steps.iter().filter(|it| Some(*it) == least).count() * 2 > steps.len()
+    }
+
+    fn has_hours(&self, at: usize) -> bool {
+        self.filled(at).filter(|it| OfDay::of(it).is_some()).count() * 2 > self.rows.len()
+    }
+
+    fn is_constant(&self, at: usize) -> bool {
+        let mut cells = self.filled(at);
+        cells.next().is_some_and(|first| cells.clone().next().is_some() && cells.all(|it| it == first))
+    }
+
+    /// Whether a column has an interval's length, and not its start or end.
+    fn is_a_fixed_interval(&self, at: usize) -> bool {
+        let heading = self.heading(at);
+        has_word(heading, &["interval"]) && !names_a_start(heading) && !names_a_later_time(heading) && self.is_constant(at)
     }
 
     /// The column that has, or should have, the time of day for a column of days. Names count before neighbours.
@@ -346,11 +426,12 @@ impl Evidence<'_> {
             let has_dates = || {
                 self.filled(at).any(|it| Time::of(it) != Time::None || Count::readings(it).next().is_some())
             };
-            let is_another = has_word(heading, &OTHER_HOURS);
+            let is_another = has_word(heading, &OTHER_HOURS) || self.is_a_fixed_interval(at);
             let claim = match is_read {
                 true if asked == TimeColumn::Named(Heading::at(&self.header.headings, at)) => 6,
                 _ if is_another => return None,
                 true if is_named => 5,
+                true if at == date + 1 && names_a_start(heading) && !self.is_constant(at) => 5,
                 true if is_beside && names_a_time(heading) => 4,
                 false if is_named && self.filled(at).next().is_none() => 4,
                 true if is_beside => 3,
@@ -368,26 +449,45 @@ impl Evidence<'_> {
     /// The one way in which a column spells its times of day, and whether that is sure.
     fn spelling_in(&self, at: usize, date: usize, has_several_days: bool) -> Option<(Spelling, bool)> {
         let (heading, cells) = (self.heading(at), self.filled(at));
-        let reads = |it: Spelling| cells.clone().filter(|cell| it.read(cell).is_some()).count();
-        let fits = |it: Spelling| reads(it) * 10 >= cells.clone().count() * 9;
-        let longest = cells.clone().map(str::len).max()?;
+        let colons = cells.clone().filter(|it| OfDay::of(it).is_some()).count();
+        let numbers = cells.clone().filter(|it| is_a_number(it));
+        let fits = |it: Spelling| {
+            numbers.clone().filter(|cell| it.read(cell).is_some()).count() * 10 >= numbers.clone().count() * 9
+        };
         let may_be_a_number =
             at == date + 1 && (is_any(heading, &["time", "zeit", "uhrzeit"]) || heading.ends_with("_tm"));
-        if reads(Spelling::Colons) > 0 {
-            Some((Spelling::Colons, true))
-        } else if has_word(heading, &["hhmmss"]) || may_be_a_number && longest > 4 {
-            fits(Spelling::Hhmmss).then_some((Spelling::Hhmmss, true))
-        } else if has_word(heading, &["hhmm"]) {
-            fits(Spelling::Hhmm).then_some((Spelling::Hhmm, true))
-        } else {
-            let is_padded = cells.clone().any(|it| it.len() == 4 && it.starts_with('0'));
-            (may_be_a_number && longest > 2 && fits(Spelling::Hhmm))
-                .then_some((Spelling::Hhmm, is_padded || has_several_days))
-        }
+        let as_a_number = |longest: usize| {
+            if has_word(heading, &["hhmmss"]) || may_be_a_number && longest > 4 {
+                fits(Spelling::Hhmmss).then_some((Spelling::Hhmmss, true))
+            } else if has_word(heading, &["hhmm"]) {
+                fits(Spelling::Hhmm).then_some((Spelling::Hhmm, true))
+            } else {
+                let is_padded = numbers.clone().any(|it| it.len() == 4 && it.starts_with('0'));
+                // A log that is still in its first hour has such times as 0 and 30, which are no hours.
+                let has_just_begun = !has_several_days && numbers.clone().all(|it| it.ends_with(['0', '5']));
+                (may_be_a_number && (longest > 2 || has_just_begun) && fits(Spelling::Hhmm))
+                    .then_some((Spelling::Hhmm, is_padded || has_several_days))
+            }
+        };
+        let longest = numbers.clone().map(str::len).max().filter(|_| numbers.clone().count() > colons);
+        longest.and_then(as_a_number).or((colons > 0).then_some((Spelling::Colons, true)))
     }
 
-    fn has_halves(&self, at: usize) -> bool {
-        self.filled(at).filter(|it| time::is_after_noon(it).is_some()).count() * 2 > self.rows.len()
+    /// Whether a column has the AM or PM of some times, and not such a thing as a site's name. `None` if nothing shows.
+    fn halves_belong(&self, dated: &Dated, at: usize) -> Option<bool> {
+        if self.filled(at).filter(|it| time::is_after_noon(it).is_some()).count() * 2 <= self.rows.len() {
+            return Some(false);
+        }
+        let [plain, halved] =
+            [None, Some(at)].map(|half| self.read(Clock::Date(Dated { half, ..dated.clone() }), Rank::Unlikely));
+        let is_of_twelve =
+            plain.known().flat_map(|it| it.stamps()).all(|it| it.civil.hour() <= 12 && it.offset.is_none());
+        let rises = |it: &Reading| it.steps().all(|it| it >= 0);
+        match self.heading(at) {
+            heading if has_word(heading, &HALVES) || names_a_time(heading) => Some(true),
+            _ if !is_of_twelve => Some(false),
+            heading => (heading.is_empty() || rises(&halved) && !rises(&plain)).then_some(true),
+        }
     }
 
     /// The nearest after the date, since each of a table's times may have its own.

@@ -36,10 +36,11 @@ impl<'a> Value<'a> {
                 b'0'..=b'9' => sum = sum.wrapping_mul(10).wrapping_add(u64::from(byte - b'0')),
                 b'.' | b',' if mark.is_none() => mark = Some(at),
                 b'e' | b'E' if at > 0 => {
-                    // Programs write a power with a mark or a sign, or as 1e21. Such a cell as 24E124 is a code.
+                    // Programs write a power with a mark or a sign, or as 1e21 or 25E3. Such a cell as 24E124 is a code.
                     let is_a_power = mark.is_some()
                         || matches!(digits[at + 1..], [b'+' | b'-', ..])
-                        || matches!(digits, [b'1'..=b'9', b'e', b'1'..=b'9', ..]) && digits.len() <= 4;
+                        || matches!(digits, [b'1'..=b'9', b'e', b'1'..=b'9', ..]) && digits.len() <= 4
+ || matches!(digits, [b'1'..=b'9', _, b'1'..=b'9'] | [b'1'..=b'9', b'0'..=b'9', _, b'1'..=b'9']) && at + 2 == digits.len();
                     return slowly(digits).filter(|_| is_a_power).map_or(Self::Text(cell), signed);
                 }
                 _ if at == 0 => return word(cell, digits, signed),

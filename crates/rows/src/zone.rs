@@ -5,6 +5,7 @@ use std::sync::LazyLock;
 use jiff::civil::DateTime;
 use jiff::tz::{AmbiguousOffset, Offset, TimeZone};
 
+use crate::heading::names_a_time;
 use crate::time::{zone_at_start, zone_of};
 
 /// The names that a heading may give in pairs, as in `EST/EDT`, with the rule by which such a clock has changed since 2008.
@@ -42,13 +43,26 @@ impl Zone {
         }
         let bytes = heading.as_bytes();
         let starts = (0..bytes.len()).filter(|&at| at == 0 || !bytes[at - 1].is_ascii_alphanumeric());
-        let mut named = starts
-            .filter(|&at| bytes[at].is_ascii_alphabetic() && !bytes[at].eq_ignore_ascii_case(&b'Z'))
-            .filter_map(|at| zone_at_start(&heading[at..]))
-            .filter(|(_, rest)| !rest.iter().any(u8::is_ascii_digit));
-        let (first, rest) = named.next()?;
-        let has_a_partner = rest.starts_with(b"/")
-            || words().any(|it| it.len() == 3 && it.ends_with("DT") && zone_of(it).is_none());
+        let starts = starts
+            .filter(|&at| bytes[at].is_ascii_alphabetic() && !bytes[at].eq_ignore_ascii_case(&b'Z'));
+        let named = starts.filter_map(|at| zone_at_start(&heading[at..]).map(|it| (it.0, &bytes[at..], it.1)));
+        let has_digits = |text: &[u8]| text.iter().any(u8::is_ascii_digit);
+        let mut named = named.filter(|it| !has_digits(it.2));
+        let (first, from, rest) = named.next()?;
+        let unknown = || {
+            words().filter(|it| (3..=4).contains(&it.len()) && it.ends_with('T') && zone_of(it).is_none())
+                .filter(|it| it.bytes().all(|it| it.is_ascii_uppercase()))
+        };
+        let is_another = |after: &[u8]| {
+            let after = &heading[heading.len() - after.len()..];
+            zone_at_start(after).is_none() && !names_a_time(after)
+        };
+        // An offset that is written out says what one unknown name beside it means.
+        let has_a_partner = if has_digits(from) {
+            unknown().count() > 1
+        } else {
+            rest.strip_prefix(b"/").is_some_and(is_another) || unknown().any(|it| it.len() == 3 && it.ends_with("DT"))
+        };
         (!has_a_partner && named.all(|it| it.0 == first)).then_some(Self::Fixed(first))
     }
 
