@@ -88,8 +88,9 @@ impl Body {
         let (old, names) = (&body.header, new.headings.iter().filter(|it| !it.is_empty()).count());
         let width = body.layout.as_ref().map_or(0, |it| it.width);
         let is_known = new.shares_a_name_with(old);
-        let is_renamed = new.headings.first() == old.headings.first() || old.headings.is_empty()
- || matches!(&new.headings[..], [first, second] if are_two_headings(first, second));
+        let is_renamed = new.headings.first() == old.headings.first()
+            || old.headings.is_empty()
+            || matches!(&new.headings[..], [first, second] if are_two_headings(first, second));
         new.is_strict
             || names > 0
                 && (head.fits_its_rows() || is_known && names > 2)
@@ -172,7 +173,8 @@ impl Separated {
         // Campbell's older loggers write arrays of several lengths into one file, each after its number.
         let is_an_array = || headings.is_empty() && cells.iter().all(is_a_number);
         // The end of a torn line may begin with any number.
-        let has_its_start = || time != Time::None && !layout.timing.clock.as_ref().is_some_and(|it| it.is_short_count(time));
+        let has_its_start =
+            || time != Time::None && !layout.timing.clock.as_ref().is_some_and(|it| it.is_short_count(time));
         let may_be_short = || !self.header.is_strict && cells.len() > 1 && (has_its_start() || is_an_array());
         if cells.len() < layout.width && !may_be_short() {
             return refuse(Why::TooFewValues);
@@ -191,7 +193,11 @@ impl Separated {
         let line = DatedLine::of(rest.trim_start_matches(' '), self.splitter.separator);
         match line.filter(|it| it.has_a_number() && self.rows.is_none_or(|rows| it.fits(rows))) {
             Some(_) if self.known.contains(text) => Err(NoRow::Is(Kind::Header)),
-            Some(line) if rest.starts_with(' ') && !line.begins_with_its_date() && self.rows.is_some_and(|it| line.is_wordier_than(it)) => {
+            Some(line)
+                if rest.starts_with(' ')
+                    && !line.begins_with_its_date()
+                    && self.rows.is_some_and(|it| line.is_wordier_than(it)) =>
+            {
                 Err(NoRow::Is(Kind::Header))
             }
             Some(line) if rest.starts_with(' ') || line.begins_with_its_date() => refuse(Why::Commented),

@@ -55,13 +55,18 @@ impl Head {
                 let run = above[start..]
                     .iter()
                     .map_while(|(at, it)| Some((*at, it.as_ref().filter(|it| first.is_shaped_as(it))?)));
-                let names = above[..start].iter().rev().take(HEADER_LINES).find_map(|it| first.headings_in(lines[it.0]));
+                let names = above[..start]
+                    .iter()
+                    .rev()
+                    .take(HEADER_LINES)
+                    .find_map(|it| first.headings_in(lines[it.0]));
                 // One line under names of its own may as well say where the logger stands, and who read it out.
                 let is_like_the_table = |names: &Cells| {
                     head.header.shares_a_name_with(&Header::of(names.iter().map(str::to_owned).collect()))
                         && !head.rows.is_some_and(|it| first.is_wordier_than(it))
                 };
-                let is_headed = names.as_ref().is_some_and(|it| run.clone().nth(1).is_some() || is_like_the_table(it));
+                let is_headed =
+                    names.as_ref().is_some_and(|it| run.clone().nth(1).is_some() || is_like_the_table(it));
                 has_a_lone_line |= names.is_some() && !is_headed;
                 let goes_on = run.clone().nth(1).is_some_and(|next| first.goes_on_in(next.1));
                 run.last().filter(|_| is_headed || goes_on).map(|it| it.0 + 1)

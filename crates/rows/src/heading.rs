@@ -28,7 +28,15 @@ const PLAIN_WORDS: [&str; 8] = ["and", "in", "gmt", "local", "standard", "iso", 
 
 /// When something was done to the sensor.
 const UPKEEP: [&str; 9] = [
-    "cal", "calibration", "calibrated", "expiry", "install", "installed", "installation", "deployed", "deployment",
+    "cal",
+    "calibration",
+    "calibrated",
+    "expiry",
+    "install",
+    "installed",
+    "installation",
+    "deployed",
+    "deployment",
 ];
 /// The second of a row's two times, if it has two.
 const LATER: [&str; 8] = ["end", "stop", "to", "off", "change", "modified", "updated", "analysis"];

@@ -161,7 +161,10 @@ impl Layout {
         let has_codes = |at: usize| {
             let cells = || rows.iter().map(|it| it.get(at)).filter(|it| !it.is_empty());
             let is_named = bare.header.headings.get(at).is_some_and(|it| names_a_code(it));
-            is_named || cells().find(|it| is_a_code(it)).is_some_and(|code| cells().all(|it| it.len() == code.len()))
+            is_named
+                || cells()
+                    .find(|it| is_a_code(it))
+                    .is_some_and(|code| cells().all(|it| it.len() == code.len()))
         };
         let width = named.max(usual).max(earlier.map_or(0, |it| it.width));
         let coded = Vec::from_iter((0..width).map(has_codes));

@@ -246,7 +246,11 @@ impl Text {
             if self.ending == Ending::Whole {
                 self.ending = if are_few { Ending::AfterPadding } else { Ending::AfterZeros };
             }
-        } else if are_few && is_at_its_end && !is_at_its_start && matches!(self.ending, Ending::Whole | Ending::AfterPadding) {
+        } else if are_few
+            && is_at_its_end
+            && !is_at_its_start
+            && matches!(self.ending, Ending::Whole | Ending::AfterPadding)
+        {
             self.ending = Ending::Padded;
         } else if self.ending != Ending::TooLong {
             self.ending = Ending::Holed;

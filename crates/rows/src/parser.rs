@@ -355,7 +355,7 @@ impl Table {
         let kind = match read {
             Ok((layout, time)) => {
                 let follows_zeros = matches!(ending, Ending::AfterZeros | Ending::AfterPadding);
- let row = Row { layout, time, cells, follows_zeros };
+                let row = Row { layout, time, cells, follows_zeros };
                 match options.order.map_or(Some(row), |it| row.in_order(it)) {
                     // Only a date that stands first shows that the zeros have left the line's start alone.
                     _ if row.follows_zeros && !row.begins_with_its_date(text) => {
@@ -388,7 +388,8 @@ impl Held {
     /// Whether zeros stand between most of its lines, which no loss of power brings about.
     fn is_padded(&self) -> bool {
         let padded = self.lines.iter().filter(|it| it.1.may_be_padding()).count();
-        padded > 1 && padded * 2 > self.lines.iter().filter(|it| it.0.bytes().any(|it| it.is_ascii_digit())).count()
+        padded > 1
+            && padded * 2 > self.lines.iter().filter(|it| it.0.bytes().any(|it| it.is_ascii_digit())).count()
     }
 
     /// One for each line. That of a line which is no evidence is empty.

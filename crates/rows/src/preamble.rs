@@ -8,8 +8,20 @@ use crate::value::{Decimal, Value, is_a_number};
 
 /// A line of a preamble may begin with one.
 const LABELS: [&str; 14] = [
-    "start", "started", "stop", "end", "exported", "created", "downloaded", "launched", "calibrated", "serial", "max", "min",
-    "offset", "date",
+    "start",
+    "started",
+    "stop",
+    "end",
+    "exported",
+    "created",
+    "downloaded",
+    "launched",
+    "calibrated",
+    "serial",
+    "max",
+    "min",
+    "offset",
+    "date",
 ];
 
 /// A line that has a date and another value, as a row has.

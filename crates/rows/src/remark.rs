@@ -20,9 +20,13 @@ pub enum Remark {
     OtherHours(Heading),
     #[error("has its hour as it is written, since nothing shows that the AM or PM in {0} belongs to it")]
     OtherHalf(Heading),
-    #[error("counts its time with too few digits for today, so its clock was reset, or the line has lost some")]
+    #[error(
+        "counts its time with too few digits for today, so its clock was reset, or the line has lost some"
+    )]
     ShortCount,
-    #[error("is under a preamble that has one dated line under names of its own, which was taken for no reading")]
+    #[error(
+        "is under a preamble that has one dated line under names of its own, which was taken for no reading"
+    )]
     DatedPreamble,
     #[error("is under a line that was taken for new headings, though it has none of the earlier ones")]
     NewNames,

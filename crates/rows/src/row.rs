@@ -48,7 +48,11 @@ impl<'a> Row<'a> {
         let hours = timing.hours.as_ref().filter(|_| self.time.has_no_time_of_day());
         (self.follows_zeros.then_some(&Remark::AfterZeros))
             .or((self.layout.is_spaced && self.is_short()).then_some(&Remark::Shifted))
-            .or(timing.clock.as_ref().is_some_and(|it| it.is_short_count(self.time)).then_some(&Remark::ShortCount))
+            .or(timing
+                .clock
+                .as_ref()
+                .is_some_and(|it| it.is_short_count(self.time))
+                .then_some(&Remark::ShortCount))
             .or(hours.map(|it| &it.remark))
             .or(timing.assumed.as_ref())
             .or(self.layout.header.has_new_names.then_some(&Remark::NewNames))
@@ -114,8 +118,10 @@ impl<'a> Row<'a> {
             let text = self.text(column);
             let is_a_string = self.cells.is_a_string(column.cell);
             let is_like_a_code = || {
-                matches!(text.as_bytes(), [b'0', b'0'..=b'9', ..] | [_, b'e' | b'E', ..] | [_, _, b'e' | b'E', _])
-                    && text.bytes().all(|it| it.is_ascii_hexdigit())
+                matches!(
+                    text.as_bytes(),
+                    [b'0', b'0'..=b'9', ..] | [_, b'e' | b'E', ..] | [_, _, b'e' | b'E', _]
+                ) && text.bytes().all(|it| it.is_ascii_hexdigit())
             };
             is_a_string && self.layout.has_bare_numbers
                 || (is_a_string || column.has_codes) && is_like_a_code()

@@ -4,7 +4,9 @@
 
 use crate::cells::Cells;
 use crate::clock::{Clock, Dated, Spelling};
-use crate::heading::{Heading, has_word, is_any, names_a_later_time, names_a_start, names_a_time, names_the_time, names_upkeep};
+use crate::heading::{
+    Heading, has_word, is_any, names_a_later_time, names_a_start, names_a_time, names_the_time, names_upkeep,
+};
 use crate::layout::Header;
 use crate::remark::Remark;
 use crate::time::{self, Count, OfDay, Time};
@@ -116,7 +118,8 @@ impl Timing {
             rivals: rivals.map(|it| names(it).into()),
             assumed: best.assumed.or(near.map(names).map(|[used, other]| Remark::NearTimes(used, other))),
             has_shared_times: best.repeats() > 1,
-            runs_backwards: best.steps().filter(|it| *it < 0).count() > best.steps().filter(|it| *it > 0).count(),
+            runs_backwards: best.steps().filter(|it| *it < 0).count()
+                > best.steps().filter(|it| *it > 0).count(),
             clock: Some(best.clock),
             hours: best.hours,
             spare: Default::default(),
@@ -156,7 +159,8 @@ fn best_of(readings: &[Reading]) -> Option<usize> {
     let ranked =
         (0..readings.len()).rev().max_by_key(|&at| (readings[at].rank, !readings[at].stands_still()))?;
     let best = &readings[ranked];
-    let Some(plain) = readings.iter().position(|it| it.rank > Rank::Unlikely && best.rank != Rank::Asked) else {
+    let Some(plain) = readings.iter().position(|it| it.rank > Rank::Unlikely && best.rank != Rank::Asked)
+    else {
         return Some(ranked);
     };
     let first = &readings[plain];
@@ -209,7 +213,10 @@ impl Reading {
             (true, false) => false,
             (false, true) => (is_plainer || self.rank >= best.rank.min(Rank::Named)) && !self.is_near(best),
             _ if self.is_of_days() == best.is_of_days() => self.rank >= best.rank,
-            _ => is_plainer && self.rank >= best.rank || !self.is_of_days() && (is_plainer || self.rank >= best.rank),
+            _ => {
+                is_plainer && self.rank >= best.rank
+                    || !self.is_of_days() && (is_plainer || self.rank >= best.rank)
+            }
         }
     }
 
@@ -270,7 +277,9 @@ impl Evidence<'_> {
                     && !first.is_of_days()
                     && !first.stands_still()
                     && !it.is_near(first);
-                if is_an_uptime || it.rank < Rank::TheTime && names_a_later_time(self.heading(it.clock.first_column())) {
+                if is_an_uptime
+                    || it.rank < Rank::TheTime && names_a_later_time(self.heading(it.clock.first_column()))
+                {
                     it.rank = Rank::Unlikely;
                 }
             }
@@ -335,8 +344,11 @@ impl Evidence<'_> {
         // A duration beside the date is worth a word only if the rows then have nothing to tell them apart.
         let is_missed = || match last == at {
             true => dates.windows(2).any(|it| it[0] == it[1]),
-            false => !has_word(self.heading(at + 1), &OTHER_HOURS) && !self.is_a_fixed_interval(at + 1)
-                && asked != TimeColumn::Named(Heading::at(&self.header.headings, last)),
+            false => {
+                !has_word(self.heading(at + 1), &OTHER_HOURS)
+                    && !self.is_a_fixed_interval(at + 1)
+                    && asked != TimeColumn::Named(Heading::at(&self.header.headings, last))
+            }
         };
         if are_days && last != at + 1 && self.has_hours(at + 1) && is_missed() {
             assumed = assumed.or(Some(Remark::OtherHours(beside)));
@@ -344,7 +356,10 @@ impl Evidence<'_> {
         if !are_days || last != at {
             match self.halves_belong(&dated, last + 1) {
                 Some(belong) => dated.half = belong.then_some(last + 1),
-                None => assumed = assumed.or(Some(Remark::OtherHalf(Heading::at(&self.header.headings, last + 1)))),
+                None => {
+                    assumed =
+                        assumed.or(Some(Remark::OtherHalf(Heading::at(&self.header.headings, last + 1))))
+                }
             }
         }
         let unit = |at: usize| self.header.units.get(at).map_or("", String::as_str);
@@ -381,8 +396,7 @@ impl Evidence<'_> {
                     (since_1970, None)
                 } else if ends_a_day && numbers.len() > 3 && (is_not_yet || self.is_hourly(at)) {
                     (Some(Count::Packed), None)
-                } else if votes.iter().any(|it| it.0 == Count::Packed) && is_not_yet
-                {
+                } else if votes.iter().any(|it| it.0 == Count::Packed) && is_not_yet {
                     (Some(Count::Packed), Some(Remark::Yyyymmddhh(Heading::at(&self.header.headings, at))))
                 } else {
                     (since_1970, None)
@@ -411,7 +425,10 @@ impl Evidence<'_> {
     /// Whether a column has an interval's length, and not its start or end.
     fn is_a_fixed_interval(&self, at: usize) -> bool {
         let heading = self.heading(at);
-        has_word(heading, &["interval"]) && !names_a_start(heading) && !names_a_later_time(heading) && self.is_constant(at)
+        has_word(heading, &["interval"])
+            && !names_a_start(heading)
+            && !names_a_later_time(heading)
+            && self.is_constant(at)
     }
 
     /// The column that has, or should have, the time of day for a column of days. Names count before neighbours.
@@ -478,8 +495,8 @@ impl Evidence<'_> {
         if self.filled(at).filter(|it| time::is_after_noon(it).is_some()).count() * 2 <= self.rows.len() {
             return Some(false);
         }
-        let [plain, halved] =
-            [None, Some(at)].map(|half| self.read(Clock::Date(Dated { half, ..dated.clone() }), Rank::Unlikely));
+        let [plain, halved] = [None, Some(at)]
+            .map(|half| self.read(Clock::Date(Dated { half, ..dated.clone() }), Rank::Unlikely));
         let is_of_twelve =
             plain.known().flat_map(|it| it.stamps()).all(|it| it.civil.hour() <= 12 && it.offset.is_none());
         let rises = |it: &Reading| it.steps().all(|it| it >= 0);

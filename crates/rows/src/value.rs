@@ -40,7 +40,10 @@ impl<'a> Value<'a> {
                     let is_a_power = mark.is_some()
                         || matches!(digits[at + 1..], [b'+' | b'-', ..])
                         || matches!(digits, [b'1'..=b'9', b'e', b'1'..=b'9', ..]) && digits.len() <= 4
- || matches!(digits, [b'1'..=b'9', _, b'1'..=b'9'] | [b'1'..=b'9', b'0'..=b'9', _, b'1'..=b'9']) && at + 2 == digits.len();
+                        || matches!(
+                            digits,
+                            [b'1'..=b'9', _, b'1'..=b'9'] | [b'1'..=b'9', b'0'..=b'9', _, b'1'..=b'9']
+                        ) && at + 2 == digits.len();
                     return slowly(digits).filter(|_| is_a_power).map_or(Self::Text(cell), signed);
                 }
                 _ if at == 0 => return word(cell, digits, signed),

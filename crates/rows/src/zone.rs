@@ -43,14 +43,16 @@ impl Zone {
         }
         let bytes = heading.as_bytes();
         let starts = (0..bytes.len()).filter(|&at| at == 0 || !bytes[at - 1].is_ascii_alphanumeric());
-        let starts = starts
-            .filter(|&at| bytes[at].is_ascii_alphabetic() && !bytes[at].eq_ignore_ascii_case(&b'Z'));
-        let named = starts.filter_map(|at| zone_at_start(&heading[at..]).map(|it| (it.0, &bytes[at..], it.1)));
+        let starts =
+            starts.filter(|&at| bytes[at].is_ascii_alphabetic() && !bytes[at].eq_ignore_ascii_case(&b'Z'));
+        let named =
+            starts.filter_map(|at| zone_at_start(&heading[at..]).map(|it| (it.0, &bytes[at..], it.1)));
         let has_digits = |text: &[u8]| text.iter().any(u8::is_ascii_digit);
         let mut named = named.filter(|it| !has_digits(it.2));
         let (first, from, rest) = named.next()?;
         let unknown = || {
-            words().filter(|it| (3..=4).contains(&it.len()) && it.ends_with('T') && zone_of(it).is_none())
+            words()
+                .filter(|it| (3..=4).contains(&it.len()) && it.ends_with('T') && zone_of(it).is_none())
                 .filter(|it| it.bytes().all(|it| it.is_ascii_uppercase()))
         };
         let is_another = |after: &[u8]| {
@@ -61,7 +63,8 @@ impl Zone {
         let has_a_partner = if has_digits(from) {
             unknown().count() > 1
         } else {
-            rest.strip_prefix(b"/").is_some_and(is_another) || unknown().any(|it| it.len() == 3 && it.ends_with("DT"))
+            rest.strip_prefix(b"/").is_some_and(is_another)
+                || unknown().any(|it| it.len() == 3 && it.ends_with("DT"))
         };
         (!has_a_partner && named.all(|it| it.0 == first)).then_some(Self::Fixed(first))
     }

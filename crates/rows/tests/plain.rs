@@ -10,15 +10,18 @@ use jiff::tz::TimeZone;
 fn times(text: &str) -> String {
     let told = read_with(Options { time: TimeColumn::Sure, ..Options::default() }, text.as_bytes(), 7);
     let short = |row: &String| {
-        let words = row.trim_start_matches("2026-05-").split(' ');
-        String::from_iter(words.filter(|it| !it.contains('=')))
+        let mut words = row.trim_start_matches("2026-05-").split(' ');
+        format!("{}{}", words.next().unwrap(), words.find(|it| it.starts_with('!')).unwrap_or(""))
     };
     Vec::from_iter(told.iter().filter(|it| *it != "header").map(short)).join(" ")
 }
 
 /// A table with a row for each hour, which stands in place of `HH`.
 fn hourly(header: &str, row: &str, hours: &[u8]) -> String {
-    format!("{header}\n{}", String::from_iter(hours.iter().map(|it| row.replace("HH", &format!("{it:02}")) + "\n")))
+    format!(
+        "{header}\n{}",
+        String::from_iter(hours.iter().map(|it| row.replace("HH", &format!("{it:02}")) + "\n"))
+    )
 }
 
 /// Requires that a table is timed by `HH`, in silence, however few its rows are.
@@ -47,11 +50,15 @@ fn an_end_is_the_time_if_none_stands_before_it() {
 fn a_short_file_is_dated_as_a_long_one_is() {
     is_timed_plainly("id,sample_time,a,date", "7,2026-05-04 HH:00,1,2026-05-04", "");
     is_timed_plainly("sample_time,a,install_date", "2026-05-04 HH:00,1,2025-03-01", "");
-    let sensors = |name| times(&hourly(&format!("sample_time,a,{name}"), "2026-05-04 08:00,1,2025-03-HH", &[1, 2]));
+    let sensors =
+        |name| times(&hourly(&format!("sample_time,a,{name}"), "2026-05-04 08:00,1,2025-03-HH", &[1, 2]));
     assert_eq!(sensors("install_date"), "04T08:00:00 04T08:00:00");
     assert_eq!(sensors("purchase_date"), "TwoTimes TwoTimes");
     let logged = |hours| times(&hourly("date,a,upload_time", "2026-05-04,1,2026-05-04 HH:00", hours));
-    assert_eq!([logged(&[8]), logged(&[8, 9])], ["04T00:00:00", "04T00:00:00!NearTimes 04T00:00:00!NearTimes"]);
+    assert_eq!(
+        [logged(&[8]), logged(&[8, 9])],
+        ["04T00:00:00", "04T00:00:00!NearTimes 04T00:00:00!NearTimes"]
+    );
     assert_eq!(times("Date,Time,a\n2026-05-04,0,1\n2026-05-04,30,1\n"), "04T00:00:00!Hhmm 04T00:30:00!Hhmm");
 }
 
@@ -64,7 +71,9 @@ fn an_uptime_is_no_count_since_1970() {
 
 #[test]
 fn the_hours_beside_the_date_are_taken_or_told_of() {
-    for name in ["Interval Start Time", "Interval Start", "Interval End Time", "Time (interval end)", "Interval"] {
+    for name in
+        ["Interval Start Time", "Interval Start", "Interval End Time", "Time (interval end)", "Interval"]
+    {
         is_timed_plainly(&format!("Date,{name},a"), "2026-05-04,HH:00,1", "");
     }
     is_timed_plainly("Date,Start,End,Time", "2026-05-04,HH:00,HH:20,00:20", "");
@@ -103,7 +112,8 @@ fn the_zone_in_the_times_own_heading_stands() {
 
 #[test]
 fn unix_times_that_spell_hours_stay_unix_times() {
-    let year = |numbers: [u64; 4]| times(&format!("time,a\n{}", numbers.map(|it| format!("{it},1\n")).concat()));
+    let year =
+        |numbers: [u64; 4]| times(&format!("time,a\n{}", numbers.map(|it| format!("{it},1\n")).concat()));
     assert!(year([1801010100, 1801010700, 1801011301, 1801011900]).starts_with("2027-01-27"));
     assert!(year([1893010122, 1893010123, 1893010200, 1893010201]).starts_with("1893-01-01T22:00:00 "));
 }
@@ -147,7 +157,10 @@ fn two_new_names_are_headings() {
         let told = rows(format!("{old}\n2026-05-04,1\n{new}\n2026-05-05,2\n"));
         assert_eq!(told, ["2026-05-04T00:00:00 a=1", "2026-05-05T00:00:00 temp=2 !NewNames"]);
     }
-    assert_eq!(rows("stamp,a\n2026-05-04,1\ntime,synchronised\n2026-05-05,2\n")[1..], ["NoTime", "2026-05-05T00:00:00 a=2"]);
+    assert_eq!(
+        rows("stamp,a\n2026-05-04,1\ntime,synchronised\n2026-05-05,2\n")[1..],
+        ["NoTime", "2026-05-05T00:00:00 a=2"]
+    );
 }
 
 #[test]
@@ -183,7 +196,8 @@ fn the_repeated_hour_may_be_written_backwards() {
         previous = stamp.civil_micros() - i64::from(seconds) * 1_000_000;
         hours.push(-seconds / 3600);
     };
-    let text = ["02:00", "01:30", "01:00", "01:30", "01:00", "00:30"].map(|it| format!("2026-11-01 {it},0\n"));
+    let text =
+        ["02:00", "01:30", "01:00", "01:30", "01:00", "00:30"].map(|it| format!("2026-11-01 {it},0\n"));
     parser.feed(text.concat().as_bytes(), &mut sink).unwrap();
     parser.finish(&mut sink).unwrap();
     assert_eq!(hours, [5, 5, 5, 4, 4, 4]);

@@ -65,7 +65,7 @@ fn headings_choose_among_dates_and_a_tie_is_refused() {
 fn names_count_before_neighbours_and_pm_may_stand_apart() {
     assert_eq!(
         rows("Date,Pumped,Time\n2026-05-04,00:12:00,10:00:00\n"),
-        ["2026-05-04T10:00:00 Pumped='00:12:00'"]
+        ["2026-05-04T10:00:00 Pumped='00:12:00' !OtherHours"]
     );
     assert_eq!(
         rows("Date,Duration,a\n2026-05-04,00:12:00,1\n"),
@@ -108,9 +108,13 @@ fn a_count_since_1970_may_begin_again() {
     let told = rows("ts,a\n900,0\n1777888800,1\n946684800,2\n");
     assert_eq!(
         told,
-        ["1970-01-01T00:15:00+00 a=0", "2026-05-04T10:00:00+00 a=1", "2000-01-01T00:00:00+00 a=2"]
+        [
+            "1970-01-01T00:15:00+00 a=0 !ShortCount",
+            "2026-05-04T10:00:00+00 a=1",
+            "2000-01-01T00:00:00+00 a=2 !ShortCount"
+        ]
     );
-    assert_eq!(rows("ts,a\n1777888800000,1\n1000000000,2\n")[1], "1970-01-12T13:46:40+00 a=2");
+    assert_eq!(rows("ts,a\n1777888800000,1\n1000000000,2\n")[1], "1970-01-12T13:46:40+00 a=2 !ShortCount");
 }
 
 #[test]

@@ -3,10 +3,13 @@
 //! A dated row comes once if it has a record number, and otherwise as often as the file with most of it has it. An
 //! undated row is never dropped. A follower gets only what the table has gained.
 
+mod autumn;
+
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use anyhow::{Result, ensure};
 
+use self::autumn::Autumn;
 use crate::record::{DATED, OLD, RETRACTED, Record};
 use crate::table::Table;
 use crate::trouble::Notes;
@@ -23,6 +26,7 @@ type LeaveOut<'a> = &'a mut dyn FnMut(Record, &[usize]) -> Result<()>;
 pub struct Once<'a> {
     leave_out: Option<LeaveOut<'a>>,
     table: &'a Table<'a>,
+    autumn: Autumn,
     /// The records of one station and time.
     group: Vec<u8>,
     /// By identity.
@@ -56,6 +60,7 @@ impl<'a> Once<'a> {
         Self {
             leave_out: None,
             table,
+            autumn: Autumn::default(),
             group: Vec::new(),
             tallies: HashMap::new(),
             undated: Default::default(),
@@ -68,6 +73,18 @@ impl<'a> Once<'a> {
     }
 
     pub fn take(&mut self, record: Record, emit: Emit) -> Result<()> {
+        if self.autumn.ends_before(record) {
+            self.end_autumn(emit)?;
+        }
+        if self.autumn.holds(record) { Ok(()) } else { self.take_placed(record, emit) }
+    }
+
+    fn end_autumn(&mut self, emit: Emit) -> Result<()> {
+        let records = self.autumn.release(|it| self.table.source_of(it).layout.is_numbered);
+        records.iter().try_for_each(|it| self.take_placed(Record(it), emit))
+    }
+
+    fn take_placed(&mut self, record: Record, emit: Emit) -> Result<()> {
         let key = record.key();
         if Record::first_of(&self.group)
             .map(Record::key)
@@ -227,6 +244,7 @@ impl<'a> Once<'a> {
     }
 
     pub fn finish(mut self, emit: Emit, notes: &mut Notes) -> Result<()> {
+        self.end_autumn(emit)?;
         self.end_group(emit)?;
         for ((_, finding), (count, first)) in self.found {
             let more = if count > 1 {

@@ -12,6 +12,8 @@ pub const DATED: u8 = 4;
 const TIMED: u8 = 8;
 const ZONED: u8 = 16;
 const A_DAY: u8 = 32;
+/// Its clock shows its time twice.
+pub const AMBIGUOUS: u8 = 64;
 
 const HEAD_BYTES: usize = 41;
 const EMPTY: u8 = 0;
@@ -19,7 +21,7 @@ const NUMBER: u8 = 1;
 const TEXT: u8 = 2;
 
 /// The order of the table. Rows with no time come last in their station.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Key {
     pub station: u32,
     pub at: i64,
@@ -146,6 +148,13 @@ impl<'a> Record<'a> {
     pub fn time(self) -> Option<Moment> {
         let offset_s = self.is(ZONED).then(|| i32::from_le_bytes(field(self.0, 36)));
         self.is(TIMED).then(|| Moment { at: self.key().at, offset_s, is_a_day: self.is(A_DAY) })
+    }
+
+    /// Its bytes, with the other's instant and offset.
+    pub fn at_time_of(self, other: Self) -> Vec<u8> {
+        let mut bytes = self.0.to_vec();
+        [8..16, 36..40].into_iter().for_each(|at| bytes[at.clone()].copy_from_slice(&other.0[at]));
+        bytes
     }
 
     pub fn values(self) -> &'a [u8] {

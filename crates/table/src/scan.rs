@@ -11,7 +11,7 @@ use crate::input::LoggerFile;
 use crate::orders::Orders;
 use crate::plan::{Plan, Role, Window};
 use crate::query::{DAY, Query, Span, ZONE_SLACK};
-use crate::record::{DATED, Head, OLD, RETRACTED};
+use crate::record::{AMBIGUOUS, DATED, Head, OLD, RETRACTED};
 use crate::repeats::line_key;
 use crate::session::Keeps;
 use crate::trouble::{Trouble, What};
@@ -511,6 +511,7 @@ impl Lines<'_> {
             Role::New | Role::Hidden => 0,
         };
         let flags = flags | if row.is_dated() { DATED } else { 0 };
+        let flags = flags | if comes_twice == Some(true) { AMBIGUOUS } else { 0 };
         Head { station, file: file as u32, line, source: at as u32, time, flags }.write(
             row,
             note_kind,

@@ -336,6 +336,29 @@ fn times_keep_their_files_zone_unless_one_is_given() {
 }
 
 #[test]
+fn copied_rows_of_the_repeated_hour_come_once() {
+    let (whole, again) =
+        (["00:30,0", "01:00,1", "01:30,2", "01:00,3", "01:30,4", "02:00,5"], ["01:00,1", "01:30,2"]);
+    let read = |header: &str, files: &[&[&str]]| {
+        let mut memory = Memory::of(&[]);
+        for (at, rows) in files.iter().enumerate() {
+            let rows = String::from_iter(rows.iter().map(|it| format!("2026-11-01 {it}\n")));
+            memory.append(&format!("weir/log{at}"), format!("{header}\n{rows}"));
+        }
+        let got = memory.rows(&Query { zone: "America/New_York".parse().ok(), ..Query::default() }).unwrap();
+        Vec::from_iter(got.lines.iter().map(|it| it.replace("log1", "log0")))
+    };
+    for header in ["time,record", "time,a", "Time (EST/EDT),a"] {
+        assert_eq!(read(header, &[&whole]).len(), 7);
+        assert_eq!(read(header, &[&whole, &whole[3..]]), read(header, &[&whole]), "{header}");
+        assert_eq!(read(header, &[&whole[3..4], &whole]), read(header, &[&whole]), "{header}");
+    }
+    assert_eq!(read("time,record", &[&[&whole[..3], &again].concat()]), read("time,record", &[&whole[..3]]));
+    // In dry weather both passes have equal rows, though the log is rotated between them.
+    assert_eq!(read("time,a", &[&["00:30,0", "01:00,0"], &["01:30,0", "01:00,0", "01:30,0"]]).len(), 6);
+}
+
+#[test]
 fn a_period_that_a_missing_zone_may_have_emptied_is_told_of() {
     let mut memory = Memory::of(&[("s/a", &log(0..4))]);
     for _ in ["with no cache", "with one"] {
