@@ -45,9 +45,15 @@ Only the chosen design was built. The others were rejected by reasoning, and hav
 - The upper of two lines that name the time was taken for the headings. That made `Time zone,UTC` the headings of a table of two columns.
 - The extra work was taken to be only in a file's first rows. The first build ran 7% to 24% more instructions on long files, and over a third more on short ones.
 
+- A word in a heading, or a value beside the time, was taken to be enough to overrule the first date. A second tester found twelve tables, sedge1 to sedge12, that the earlier parser had read rightly by doing less. The plain reading now stands unless the evidence contradicts it, and a departure is told.
+- Whether a column moves on was used to choose between two. A file of one row cannot show that, so a short copy was dated otherwise than the whole. A time of day now counts first.
+- Every run of zeros was taken for a hole. If most of a file's first lines have fewer than 512 at one end, they are now padding. A shorter hole at the end of a padded record cannot be told from that.
+- One file's order was taken to be enough to place the repeated hour. Looking ahead in the file would not help a copy that ends within that hour, so the table now compares the files.
+
 ## What was checked
 
 - Of 345 real files, with about 110,000 rows, every row is as it was. One file that was spoilt on purpose has two rulers that are no longer complained of.
+- After the fixes of sedge1 to sedge12, the parser told each line of those 345 files as it had before them. The instructions below were not counted again.
 - Of 26 text files from the test data of PyPI packages for loggers, 20 read as before. Three of Diver's lose the complaint about their footer, and two of water samples gain the rows that had been refused. The last is a licence.
 - A model wrote 38 samples in the manner of makers' formats, from memory, each with 1, 2 and 40 rows. Each difference from the earlier parser was read.
 - 109,572 random joinings and mutations of those samples were read whole, and again with stretches passed over as the cache does. None differed, and none made it panic.

@@ -6,4 +6,8 @@
 
 **Cause.** `reading_at` in `crates/rows/src/timing.rs` ranks a heading with `end`, `updated`, `to` or `off` as `Unlikely`, below any other date. `best_of` goes by rank before it asks which column moves on, and `may_replace` then sees no rival. `lacks_the_time` drops an `Unlikely` column whenever another heading names the time, though that column has no dates.
 
-**A fix to try.** Let a column that moves on beat, or at least rival, one that stands still, whatever their ranks. Give an interval's end a higher rank than a calibration, and do not apply `lacks_the_time` to it.
+**Fix.** An end, or a time of change, now gives way only to a time that stands before it. A first column with a time of day counts before a column of days, and an installation ranks with a calibration.
+
+**Cost.** Under `LastChangeDate,SampleDate`, in that order, the two are equally likely, and `--time` must choose.
+
+**Tests.** `testing/known/settled/sedge1_install_date_beats_end_time.py` shows it, and `an_end_is_the_time_if_none_stands_before_it` in `crates/rows/tests/plain.rs`.

@@ -6,4 +6,8 @@
 
 **Cause.** `column_of_hours` in `crates/rows/src/timing.rs` ranks a column called `Time` above the date's neighbour, and never calls two columns of hours rivals.
 
-**A fix to try.** Warn if the neighbour also has times of day, and prefer the column that rises within each day.
+**Fix.** Hours that follow the date and name a start count before a column called `Time`. Any other hours that follow the date and are passed over are told of, unless their heading calls them a duration.
+
+**Cost.** `Date,Pumped,Time` now gives a warning, which `--time Time` ends.
+
+**Tests.** `testing/known/settled/sedge10_duration_called_time_beats_the_start.py` shows it, and `the_hours_beside_the_date_are_taken_or_told_of` in `crates/rows/tests/plain.rs`.

@@ -6,4 +6,8 @@
 
 **Cause.** For user66, `gives_way_to` in `crates/rows/src/body.rs` refuses a header of two names unless its first heading is the same, or the width changes.
 
-**A fix to try.** Accept it, with the remark `NewNames`, if its first heading names only the time and is spelled unlike a message. Or else say that the rows below may be under the wrong headings.
+**Fix.** Two names are new headings, with a warning, if the first names only the time and they do not read like a message. A message has a state such as `set` or `synchronised`, or is a capital `Time` or `Date` before a small letter.
+
+**Cost.** That is still a guess. `Time,temp` after `stamp,level` is taken for a message, with exit 3, and `time,jump` for headings, with a warning.
+
+**Tests.** `testing/known/settled/sedge11_new_header_of_two_names_is_ignored.py` shows it, and `two_new_names_are_headings` in `crates/rows/tests/plain.rs`.

@@ -6,4 +6,8 @@
 
 **Cause.** `Zone::in_heading` in `crates/rows/src/zone.rs` takes any slash after a zone, and any unknown word such as `CDT`, for a second zone, and then gives none.
 
-**A fix to try.** Count a partner only if it is another zone with another offset, let a written offset count before a name, and warn when a heading's zone is dropped.
+**Fix.** What follows a slash is a second zone only if it is neither the same zone nor a word for the time. An offset that is written out counts before one unknown name.
+
+**Cost.** A heading with two different zones that are no known pair still gives none, and nothing says so.
+
+**Tests.** `testing/known/settled/sedge12_heading_that_names_its_zone_twice_loses_it.py` shows it, and `the_zone_in_the_times_own_heading_stands` in `crates/rows/tests/plain.rs`.

@@ -6,4 +6,8 @@
 
 **Cause.** `OTHER_HOURS` in `crates/rows/src/timing.rs` has `interval`, and `column_of_hours` drops such a column before it looks at the other words, or at the values. With no column of hours there is no remark either.
 
-**A fix to try.** Keep a column whose heading also has `start`, `end` or `time`, or whose values rise within each day. Warn whenever days repeat and a column of hours was passed over.
+**Fix.** A column with `interval` is passed over only if its values never change, and its heading names no start or end. If days repeat and the hours beside them are passed over, there is a warning.
+
+**Cost.** A file of one row takes a column called `Interval` for its time of day, as 2e17df333 did.
+
+**Tests.** `testing/known/settled/sedge2_interval_start_loses_its_time_of_day.py` shows it, and `the_hours_beside_the_date_are_taken_or_told_of` in `crates/rows/tests/plain.rs`.

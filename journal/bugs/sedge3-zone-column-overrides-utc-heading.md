@@ -6,4 +6,8 @@
 
 **Cause.** `column_of_zones` in `crates/rows/src/timing.rs` now takes any column called `tz` or `timezone`, and `Dated::read` in `clock.rs` prefers it to the heading, by `own_zone.or(self.zone)`.
 
-**A fix to try.** Let a fixed zone in the time's own heading or unit count before a column.
+**Fix.** A fixed zone in the time's own heading or unit stands, and a column of zones is then only a value.
+
+**Cost.** None is known.
+
+**Tests.** `testing/known/settled/sedge3_zone_column_overrides_utc_heading.py` shows it, and `the_zone_in_the_times_own_heading_stands` in `crates/rows/tests/plain.rs`.

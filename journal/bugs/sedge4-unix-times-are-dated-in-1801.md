@@ -6,4 +6,8 @@
 
 **Cause.** `count_in` in `crates/rows/src/timing.rs` takes any fall in the last two digits for the end of a day (`ends_a_day`), and then chooses `Count::Packed` with no remark, whatever the year.
 
-**A fix to try.** Apply the bound of 1,900,000,000 to this branch too, and ask that the steps be even when the numbers are read as hours.
+**Fix.** Numbers below 1,900,000,000 are read as yyyymmddhh only if a day ends among them, and most of their steps are then equal and under a day.
+
+**Cost.** Hours of the nineteenth century at uneven steps are read as Unix times, as 2e17df333 read them.
+
+**Tests.** `testing/known/settled/sedge4_unix_times_are_dated_in_1801.py` shows it, and `unix_times_that_spell_hours_stay_unix_times` in `crates/rows/tests/plain.rs`.

@@ -6,4 +6,8 @@
 
 **Cause.** `has_halves` in `crates/rows/src/timing.rs` looks only at the next column's values. It heeds neither that column's heading nor the hours.
 
-**A fix to try.** Take no such column if an hour is 0 or above 12, if the time has its own zone, or if the column has a heading that does not speak of AM, PM or the time.
+**Fix.** AM or PM belongs to the time if its heading says so. Otherwise no hour may be above 12, the time may have no zone of its own, and the column must have no heading or put the rows in order. If nothing decides, the hours stay as written, with a warning.
+
+**Cost.** A site called PM whose first rows are all of the morning gets that warning.
+
+**Tests.** `testing/known/settled/sedge5_site_code_pm_moves_times_by_twelve_hours.py` shows it, and `a_site_called_pm_moves_no_time` in `crates/rows/tests/plain.rs`.

@@ -6,4 +6,8 @@
 
 **Cause.** `Head::of` in `crates/rows/src/head.rs` takes one dated line for a table if `is_under` finds names above it. Its `is_doubtful` asks only for the same width, and not for the date to be in the rows' column.
 
-**A fix to try.** Ask for two lines, or for a name that the main table shares, before a preamble is a table, and warn otherwise. Call a line doubtful only if `fits` holds, or if its cells are of the same kinds as a row's.
+**Fix.** One dated line under names of its own is a table only if it shares a name with the main table and has no more words than its rows. Otherwise it is a preamble, with a warning. A line above the header is not doubted if it has more words than a row, or a label such as `Start`, and its date is elsewhere.
+
+**Cost.** A true row that stands alone under an earlier header with wholly other names is left out with that warning, and exit 0. A lone row with no header, more words than the rows and its date elsewhere passes for a preamble.
+
+**Tests.** `testing/known/settled/sedge6_preamble_becomes_a_reading_or_a_refusal.py` shows it, and `a_dated_preamble_is_no_reading_and_no_gap` in `crates/rows/tests/plain.rs`.

@@ -6,4 +6,8 @@
 
 **Cause.** `Row::offset` in `crates/rows/src/row.rs` places a row by the one before it in its own file, so two copies of one row can get two instants, and are then not merged.
 
-**A fix to try.** Merge rows of that hour by the clock's reading and their values before they are placed, at least if they are numbered, and prefer the placing of the file that has both passes. Notice a file that runs backwards.
+**Fix.** The table holds a station's rows from the first in the repeated hour on, and brings equal ones together before it counts them. A numbered row that one file has twice is of the first pass, and one that files place differently is of the second. A row with no number moves only if a file with both passes has it in the second alone. A file whose newest row comes first is placed backwards.
+
+**Cost.** Up to four hours of one station's rows are held in memory. Copies meet only if both passes are read, so a period that ends within the first pass still shows the copy's rows there, and a follower may give them again. The warning is given in each case.
+
+**Tests.** `testing/known/settled/sedge7_copied_rows_of_the_repeated_hour_come_twice.py` shows it, and `the_repeated_hour_may_be_written_backwards` in `crates/rows/tests/plain.rs`. So does `copied_rows_of_the_repeated_hour_come_once` in `crates/table/tests/tables.rs`.

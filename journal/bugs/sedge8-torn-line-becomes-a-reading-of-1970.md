@@ -6,4 +6,8 @@
 
 **Cause.** For user71, `Count::read` in `crates/rows/src/time.rs` takes any shorter number for a clock that has begun again. A short row is then allowed too, since it has a time.
 
-**A fix to try.** Take a short count only in a row of the full width, and with a fraction only if the column has fractions. Warn of it, or ask that the next row go on from it.
+**Fix.** A count with too few digits is taken only in a row of the full width, and always with a warning.
+
+**Cost.** A line of the full width that has lost digits of its time is still given, with that warning, since it looks just like the row of a clock that was reset.
+
+**Tests.** `testing/known/settled/sedge8_torn_line_becomes_a_reading_of_1970.py` shows it, and `the_end_of_a_torn_line_is_no_reading_of_1970` in `crates/rows/tests/plain.rs`.

@@ -6,4 +6,8 @@
 
 **Cause.** `best_of` and `may_replace` in `crates/rows/src/timing.rs` decide by `repeats` and `stands_still`, which a file of one row, or of one moment, cannot show. Each file decides alone.
 
-**A fix to try.** Always prefer a near column that has a time of day to one of days. Between equal ranks, let a first column with a time of day beat a column of days, whichever moves on.
+**Fix.** An earlier column with a time of day counts before a near or equally named column of days, however many rows there are. A later and lesser one never does, and is told of if days repeat. Times such as 0 and 30 in a file of one day are hhmm, with a warning.
+
+**Cost.** If the first time stands still and a far column of days moves on, the file is left out until `--time` chooses, unless that column names an installation or a calibration. Under `date,a,upload_time`, rows are dated by `date`, as in 2e17df333.
+
+**Tests.** `testing/known/settled/sedge9_short_copy_is_dated_by_another_column.py` shows it, and `a_short_file_is_dated_as_a_long_one_is` in `crates/rows/tests/plain.rs`.

@@ -22,7 +22,7 @@ All were shown on small tables that the tester wrote from reading the code, and 
 
 ## Leads
 
-These were seen once each, and have no script.
+These were seen once each, and have no script. The first three and the fifth have since been fixed, and have tests in `crates/rows/tests/plain.rs`. The others stand.
 
 - A logger that pads each record with zero bytes before its line ending has every row refused. If it pads after the ending, and its date is not first, every row but the first is refused. The earlier release read both. This is the price of user43's fix, and no option gets the rows back.
 - One `NA` among six times in hhmm makes all six lose their time of day, with a warning. One time with a colon among them has the other five refused.
