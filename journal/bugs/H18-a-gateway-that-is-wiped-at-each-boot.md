@@ -22,3 +22,5 @@ It begins a new era, so it can export again what was refused. `an_empty_disk_goe
 **A limit.** A gateway that has no memory and imports nothing still adds a run at each boot. No choice of its position helps: a run is a chain of hashes, and a boot knows neither the last batch nor whether there was one.
 Any set of such batches may have been imported, so no bounded list of runs can say which. Taking more of them from couriers only moves the bound. Another member would have to chain them in a log of its own, and every
 reader, audit and repair would have to look inside that. That was not built.
+
+**How far it reaches today.** One gateway can be wiped or restored about 2,000 times without hearing from the mesh. After that its data is refused, so keep its folder on a disk that survives a boot.

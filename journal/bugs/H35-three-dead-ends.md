@@ -24,3 +24,5 @@ Importing a file that another laptop has exported brings it back. A second scrip
 **Later.** This is now in the threat model, as the safe default. See [lists.md](../lists.md). Its script is now an ordinary test, in `testing/known/settled/`.
 
 **A second reader** tried to break this proof, and could not. Removed archives could pass the roster on, and do while they run. With all of them dead, only a name that outlives them helps, so give archives names in DNS. It is now a stated limit, and its script in `testing/known/bugs` has gone.
+
+**How far it reaches today.** A machine that was off while all its archives were replaced needs a courier's file, since every address that it knows is dead.

@@ -15,3 +15,5 @@ So it is a limit. What promises that readers have a write is *confirmed*, and `s
 **What was done since.** The gateway no longer treats such a write as safe. Its copy [outlasts the disk budget](../proving-confirmed-and-lost.md#which-copies-may-go) until it is confirmed.
 
 **Test.** Its script in `testing/known/settled` checks that nothing is confirmed in the split, and that the read is right after it.
+
+**How far it reaches today.** It was replicated on the small side of a partition, which has not healed. `sync` and `put --wait` do not confirm such a write.

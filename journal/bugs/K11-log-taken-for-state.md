@@ -27,3 +27,5 @@ A logger that writes one dated row a day over the last, and one that writes its 
 One row that is replaced sooner is still folded with a warning, since listing those gives 525,600 files a year for a status that is written each minute. So is the recording, which is no table.
 
 **Test.** `one_row_a_day` and `short_rows_with_no_times` in the settled script, and `present_values_and_windows_are_versions_unless_they_stood_for_hours`. The script in `testing/known/bugs` shows the rest.
+
+**How far it reaches today.** A table that is compressed, or is a spreadsheet or one document of JSON or XML, looks like any overwritten file when it is written anew. So does a table of one row that is replaced within five hours. Listings warn until you declare it.

@@ -28,3 +28,5 @@ If the gateway is off, a log that gained rows and left leaves the same folder as
 | Search the disk for its inode | Each start after any log had gone would walk the whole disk, and read outside the folders that the user chose to send. FAT invents new inodes at each mount. |
 
 The user can name the folder that logs are moved to as a further watched folder, and the move is then an ordinary rename.
+
+**How far it reaches today.** Some rows that no scan saw are lost: the last of a file that leaves the folder while the gateway is off, and those that are truncated within a tenth of a second. On a share, in a preallocated log, in a log that no scan has found yet, and on a Mac or Windows, so are any that are truncated between two scans. Rotate by renaming, within a watched folder.

@@ -21,3 +21,5 @@ It was a recorded limit, which a model replayed. There was no alert for a bind m
 **Cost.** Two more small files are read at each look, and the kernel's list once more.
 
 **A second reader** tried to break this proof, and could not. Any cure needs the operator to declare the card, and `/etc/fstab` is such a declaration. It is now a stated limit, and its script in `testing/known/bugs` has gone.
+
+**How far it reaches today.** A logger's card that is not in `/etc/fstab`, and was never seen mounted, raises no alert when it is missing.

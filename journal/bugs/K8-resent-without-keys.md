@@ -8,3 +8,5 @@ But P70 promises that a stolen gateway and a stolen laptop together cannot open 
 **What happens instead.** The archives raise `keys_lost`, and the read exits with 3. The producer's `sync` once exited with 0. It now exits with 3, since [a copy with no keys does not end a loss](../asking-what-is-lost.md), and a watched file is saved again with new keys.
 
 **Test.** Its script in `testing/known/settled` checks that nothing is silent.
+
+**How far it reaches today.** If every archive loses a write, its producer sends it again while it still has it, but not by courier. If they lose its keys too, that copy may open only with the recovery phrase. A watched file is saved afresh.

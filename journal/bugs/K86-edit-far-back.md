@@ -25,3 +25,5 @@ Any byte that is not read may be the edited one, so no state can be vouched for 
 - If the log has been begun again by then, there is nothing to compare, and the rows must go as they are.
 
 So it would add a gate on the outbox, and still leave the limit.
+
+**How far it reaches today.** In a growing log of over 4 MiB, an edit far back is sought at 512 kB a second, with 32 MiB in hand, and at each `sync`. If rows come faster than the log can be read at that rate, a read has the new rows beside the unedited one until its turn comes.

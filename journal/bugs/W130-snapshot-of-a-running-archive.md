@@ -23,3 +23,5 @@ Beside a dead archive, steps on one archive at a time cost nothing. A step of 5 
 **Ended** by [announcements](../announcements.md). With six archives or more, a certain read leaves a margin for one that lies, and a snapshot that has not been noticed is such a one. In a list of five or fewer, with the other two holders dark, nothing can tell it from an honest archive. The read warns, and the threat model has that case.
 
 **A second reader** tried to break the proof of what is left, and could not. A generation id from the hypervisor would tell, but programs cannot read it. To refuse instead would stop every small mesh's reads beside two dead archives. It is now a stated limit, and its script in `testing/known/bugs` has gone.
+
+**How far it reaches today.** Among five or fewer, one that is restored with its memory can give an older version while the other holders are unreachable. The read warns of those.

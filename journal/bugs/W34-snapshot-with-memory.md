@@ -57,3 +57,5 @@ so a wrong clock matters only between two disks. Those leave the same batches wh
 **Later.** This is now in the threat model, as a history that no rule can tell from a harmless one. See [lists.md](../lists.md). Its script is now an ordinary test, in `testing/known/settled/`.
 
 **A second reader** tried to break this proof, and could not. With the clock and the random bytes put back too, the two histories have the same bytes everywhere. It is now a stated limit, and its script in `testing/known/bugs` has gone.
+
+**How far it reaches today.** A running gateway was restored from a snapshot of its memory, and saved before its clock was put right. So stop a node before you take a snapshot.

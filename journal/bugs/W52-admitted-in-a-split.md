@@ -90,3 +90,5 @@ With one of the six dead, nothing was replicated, as the cost says, and `holders
 **What is open now.** The script in `testing/known/bugs` cuts off two of four archives with a laptop, and restates the roster without them. That laptop reads the old version, exits 0, and says that it has all that was replicated.
 
 **A second reader** tried to break the proof of what is left, and could not. A lease on the laptop's list would tell, but it needs a clock, and would end the reads of a mesh whose other archives are truly dead. It is now a stated limit, and its script in `testing/known/bugs` has gone.
+
+**How far it reaches today.** A thief saved an old version again, or the laptop is cut off with archives that were forced out.

@@ -13,3 +13,5 @@ equal rows, and a corrected table keeps most of the old one's. So a read only wa
 A lazy read of a file that was `put` there fetches all the station's names.
 
 **Still open.** Rows with no date are common to many files, so they are found only where a label leads. The script in `bugs` shows that. A search for a whole part's bytes together could find most. A listing does not warn of a copy, since it would have to fetch every file. Nor does the Python reader.
+
+**How far it reaches today.** Retracted rows that come back in another file make a conflict or a warning, and are not cut out of it.

@@ -13,3 +13,5 @@ Six could do without the margin for a liar, as five do. We decided against that:
 **Test.** Its script in `testing/known/bugs`.
 
 **A second reader** tried to break this proof, and could not. A mark of a clean stop is in an image too, and nothing else on an archive tells a restart from a restore. The same goes for H76 and H77. It is now a stated limit, and its script in `testing/known/bugs` has gone.
+
+**How far it reaches today.** Among six archives or fewer, a restart beside one or two unreachable ones can stop reads, and a machine that starts then sends nothing.

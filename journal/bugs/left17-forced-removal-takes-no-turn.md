@@ -13,3 +13,5 @@ No message need have arrived, so the plain one's laptop sees the same in both. I
 A notice that the forced one sent without waiting would arrive no sooner than its record does.
 
 **Test.** `left17_forced_retirement_takes_its_turn` in `testing/known/settled` has the part that is fixed.
+
+**How far it reaches today.** A `remove` beside another admin's `remove --force` can leave fewer than three replicas.

@@ -16,3 +16,5 @@ This case is the one in which it has no such room. More parity would only move t
 **Tests.** Its script in `testing/known/settled` has one bad sector. The one in `bugs` has sixteen, and is expected to fail.
 
 **A second reader** tried to break this proof, and could not. Saving the later file whole takes the room that the card lacks, and a logger may overwrite a file that is refused. It was a stated limit for a while, and is now an open bug again.
+
+**How far it reaches today.** An unsent file that a delta builds on is kept twice. On a card with no room for that, damage to it can lose its deltas too.

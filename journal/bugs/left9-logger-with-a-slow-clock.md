@@ -14,3 +14,5 @@
 But a gateway takes any date that is too late, since its own clock may be slow. Such a request could then be replayed after a restart, long after its date.
 
 **Test.** Its script in `testing/known/settled` checks the alert. The one in `bugs` wants the upload saved, and is expected to fail.
+
+**How far it reaches today.** A request that is over 15 minutes old is refused, so a logger's clock must not be slow.

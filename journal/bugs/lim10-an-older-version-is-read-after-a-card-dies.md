@@ -9,3 +9,5 @@
 **A fix to try.** Keep the doubt until the new card has heard of the old.
 
 **What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+
+**How far it reaches today.** The later version never left its gateway. Reads warn if later readings did, unless another card then sends a version of that name.

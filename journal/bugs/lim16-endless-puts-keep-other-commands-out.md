@@ -9,3 +9,5 @@
 **A fix to try.** Reserve places.
 
 **What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+
+**How far it reaches today.** A gateway serves 256 commands at once, so 256 runs of `put` whose input never ends keep others out.

@@ -13,3 +13,5 @@
 **Cost.** Each later state is written to the spool.
 
 **Test.** `a_long_file_that_is_overwritten_as_it_is_packed_is_an_alert_and_its_next_states_are_copied_first`. A script in `testing/known/bugs` shows the rest.
+
+**How far it reaches today.** If the first file of over 16 MiB under a name is overwritten while it is being compressed, that state is skipped, with an alert, unless it is a declared log.

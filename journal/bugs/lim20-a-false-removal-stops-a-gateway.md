@@ -9,3 +9,5 @@
 **A fix to try.** Have a restatement name the one that it replaces.
 
 **What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+
+**How far it reaches today.** A false removal, or one of which every copy is lost, stops a gateway that was shown it, until you restate the roster without its author.

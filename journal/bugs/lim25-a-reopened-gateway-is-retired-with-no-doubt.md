@@ -14,3 +14,5 @@
 - Let archives take a retired gateway's backlog. That saves the file only if the gateway gets a link before its card is wiped.
 
 **Test.** `lim25` in `testing/known/bugs`, which is expected to fail.
+
+**How far it reaches today.** After `close --undo --offline`, the office takes the gateway for closed until its next export arrives. Do not retire it meanwhile.

@@ -9,3 +9,5 @@
 **A fix to try.** Give that its own flag.
 
 **What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+
+**How far it reaches today.** `write-off` also accepts any suspect data of that station of which the laptop has warned. Its plan shows that.

@@ -9,3 +9,5 @@
 **A fix to try.** Ignore descriptions signed after a removal.
 
 **What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+
+**How far it reaches today.** A file is refused if it comes after more than 256 later ones, or after more than eight that an earlier card delivered. Send it again.

@@ -15,3 +15,5 @@ What is left has no sign on the disk. A log that is replaced while the gateway i
 **Cost.** An undated log that grew in place, and is once rewritten by a rename with rows added, is listed twice.
 
 **Test.** `an_undated_log_that_takes_the_place_of_one_that_grew_is_another_though_it_begins_alike` and `a_deleted_log_has_not_moved_to_an_equal_table_that_is_older_than_its_last_row`. A script in `testing/known/bugs` shows the rest.
+
+**How far it reaches today.** An undated log that begins with all the bytes of the last is taken for the same log, if it replaces that in place or while the gateway is off.

@@ -9,3 +9,5 @@
 **A fix to try.** Send from a second outbox.
 
 **What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+
+**How far it reaches today.** A machine whose keys and their spare are both damaged does not start.

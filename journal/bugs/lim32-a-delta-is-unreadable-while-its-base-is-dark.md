@@ -9,3 +9,5 @@
 **A fix to try.** Keep deltas until their bases have receipts.
 
 **What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+
+**How far it reaches today.** If no archive in reach has the version that a delta builds on, the whole file is sent. That delta reads only once that version is back.

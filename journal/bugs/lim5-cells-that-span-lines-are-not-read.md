@@ -18,3 +18,7 @@ To do better it would have to know each file's format. Logs that are compressed 
 
 **Test.** `a_quoted_cell_may_span_lines_but_never_swallows_a_row` in `crates/rows/tests/accounting.rs` shows the part that is fixed.
 `testing/known/bugs/lim5_rows_reads_no_log_that_xz_has_packed.py` shows a part that is open. No decoder was tried for it.
+
+**How far it reaches today.** `rows` does not read a log that was compressed with anything but gzip, nor a quoted cell that spans over 64 lines or has a line like a row.
+
+**How far it reaches today.** A line break inside a quoted field, or half of a binary record that was written separately, is taken for the end of a row. The rest follows with the next write.

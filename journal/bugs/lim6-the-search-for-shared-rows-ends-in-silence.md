@@ -9,3 +9,5 @@
 **A fix to try.** Warn when the search is cut short.
 
 **What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+
+**How far it reaches today.** A read looks for shared rows in at most 64 other files, and in 16 MiB at either end of each.

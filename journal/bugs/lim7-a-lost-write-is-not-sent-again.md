@@ -13,3 +13,5 @@
 **Cost.** A station whose holders are all dark for over a day sends what it has again.
 
 **Test.** `blindmesh-sim --losses --proofs` wipes two holders beside a dark one. The day has no test.
+
+**How far it reaches today.** A courier does not carry a gateway's copy of a lost write. Watched files are saved again, and so do travel.

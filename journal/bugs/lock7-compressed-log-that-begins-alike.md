@@ -13,3 +13,5 @@
 **Cost.** A backup of a log whose values never change is printed again.
 
 **Tests.** The three scripts `testing/known/settled/lock7_*`. The one in `testing/known/bugs` shows what is left.
+
+**How far it reaches today.** If no header tells two gauges apart, `tail --follow` cannot tell their equal rows from a copy's when one file is compressed or saved whole, and their values change in step. Give each gauge its own pattern.

@@ -25,3 +25,5 @@ A model that tested the documents' claims found it. After `mv readings.db* elsew
 ## Mended
 
 Such a snapshot is now saved only if it has every row of the last. Otherwise the last stays, and there is an alert. That gives up the commits of one look, of a database that its logger has deleted.
+
+**How far it reaches today.** A database with a rollback journal that is changed and deleted between two scans stays as its last snapshot, with an alert.

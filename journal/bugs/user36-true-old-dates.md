@@ -8,3 +8,5 @@
 The gateway sees the same new file with the same time. If neither were marked, `--since 7d` would leave out today's readings in silence. So both are marked. Both are still found under their dates.
 
 **Test.** `testing/known/settled/user36_old_file_called_wrong_clock.py`.
+
+**How far it reaches today.** A file that is dated before 2020 is marked `wrong clock`, even if the date is true.

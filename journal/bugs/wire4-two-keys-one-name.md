@@ -15,3 +15,5 @@ means two spellings as one file. A restart would forget that too, unless hashes 
 A gateway could raise an alert when it sees both spellings, but that would be no fix.
 
 **Test.** `testing/known/settled/wire4_two_spellings_of_a_key_are_versions_of_one_name.py` checks the stated behaviour. It does not show a fix.
+
+**How far it reaches today.** On the gateway `gauge-7`, the keys `a.csv` and `gauge-7/a.csv` are one name. If that matters, begin every key with the station.
