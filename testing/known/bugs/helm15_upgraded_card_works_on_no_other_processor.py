@@ -10,7 +10,6 @@ Linux 6.7. The launcher's clock runs 36 times too fast, so that the trial passes
 
 # Play: 120 s, steady
 
-import json
 import re
 import struct
 import subprocess
@@ -19,55 +18,7 @@ import time
 
 from ..mesh import PROGRAM, Mesh, preload
 from ..outcome import FAULT, said, setup, until, verdict, within
-
-
-def sign_release(mesh):
-    """The same program with the next serial, as docs/UPGRADES.md says to make one."""
-    admin, vault = mesh.admin, mesh.folder("vault")
-    (vault / "phrase").write_text(mesh.phrase)
-    key = admin.lines("release", "key", vault / "key", "--mesh", admin.lines("charter")[0]["mesh"])[0]["release_key"]
-    admin.call("charter", "--release-key", key, "--phrase-file", vault / "phrase")
-    with open(PROGRAM, "rb") as program:
-        serial = int(re.search(rb"blindmesh stamp: (\d{10}) \d{10} ", program.read())[1]) + 1
-    flags = ["--serial", serial, "--from", PROGRAM, "--patches-only", "--key", vault / "key"]
-    admin.call("release", "sign", PROGRAM, *flags, "-o", vault / "release")
-    return vault / "release"
-
-
-def stage(node):
-    run = node.call("upgrade", "--status", "--json", check=False)
-    return json.loads(run.stdout)["gateways"][0]["state"] if run.stdout else None
-
-
-# A process's monotonic clock runs fast once it has forked, as only the launcher does. So a trial's hour takes 100 s.
-FAST_LAUNCHER = r"""
-#define _GNU_SOURCE
-#include <dlfcn.h>
-#include <pthread.h>
-#include <sys/syscall.h>
-#include <time.h>
-static long long since;
-static long long ns(const struct timespec *t) { return t->tv_sec * 1000000000LL + t->tv_nsec; }
-static struct timespec at(long long n) { return (struct timespec){n / 1000000000, n % 1000000000}; }
-static int (*real_clock)(clockid_t, struct timespec *);
-static long (*real_call)(long, ...);
-static void begin(void) { struct timespec t; real_clock(CLOCK_MONOTONIC, &t); if (!since) since = ns(&t); }
-__attribute__((constructor)) static void load(void) {
-    real_clock = dlsym(RTLD_NEXT, "clock_gettime"), real_call = dlsym(RTLD_NEXT, "syscall");
-    pthread_atfork(0, begin, 0);
-}
-int clock_gettime(clockid_t id, struct timespec *t) {
-    int failed = real_clock(id, t);
-    if (since && id == CLOCK_MONOTONIC) *t = at(since + (ns(t) - since) * 36);
-    return failed;
-}
-long syscall(long number, long a, long b, long c, struct timespec *until, long e, long f) {
-    struct timespec t;
-    if (since && number == SYS_futex && (b & 127) == 9 && until) t = at(since + (ns(until) - since) / 36), until = &t;
-    return real_call(number, a, b, c, until, e, f);
-}
-"""
-
+from ..releases import FAST_LAUNCHER, sign_release, stage
 
 with Mesh() as mesh:
     (gauge,) = mesh.usual()

@@ -7,25 +7,11 @@ Right: it begins its trial, or it reports `refused`, or the rest do not wait for
 # Play: 50 s, steady
 
 import json
-import re
 import time
 
-from ..mesh import PROGRAM, Mesh
+from ..mesh import Mesh
 from ..outcome import FAULT, verdict, within
-
-
-def sign_release(mesh):
-    """The same program with the next serial, as docs/UPGRADES.md says to make one."""
-    admin, vault = mesh.admin, mesh.folder("vault")
-    (vault / "phrase").write_text(mesh.phrase)
-    key = admin.lines("release", "key", vault / "key", "--mesh", admin.lines("charter")[0]["mesh"])[0]["release_key"]
-    admin.call("charter", "--release-key", key, "--phrase-file", vault / "phrase")
-    with open(PROGRAM, "rb") as program:
-        serial = int(re.search(rb"blindmesh stamp: (\d{10}) \d{10} ", program.read())[1]) + 1
-    flags = ["--serial", serial, "--from", PROGRAM, "--patches-only", "--key", vault / "key"]
-    admin.call("release", "sign", PROGRAM, *flags, "-o", vault / "release")
-    return vault / "release"
-
+from ..releases import sign_release
 
 with Mesh() as mesh:
     steady, timed = mesh.usual(gateways=("steady", "timed"))

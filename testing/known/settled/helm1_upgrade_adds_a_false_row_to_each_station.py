@@ -7,30 +7,10 @@ Right: a rollout changes no table.
 
 # Play: 15 s, steady
 
-import json
-import re
 
-from ..mesh import PROGRAM, Mesh
+from ..mesh import Mesh
 from ..outcome import FAULT, until, verdict, within
-
-
-def sign_release(mesh):
-    """The same program with the next serial, as docs/UPGRADES.md says to make one."""
-    admin, vault = mesh.admin, mesh.folder("vault")
-    (vault / "phrase").write_text(mesh.phrase)
-    key = admin.lines("release", "key", vault / "key", "--mesh", admin.lines("charter")[0]["mesh"])[0]["release_key"]
-    admin.call("charter", "--release-key", key, "--phrase-file", vault / "phrase")
-    with open(PROGRAM, "rb") as program:
-        serial = int(re.search(rb"blindmesh stamp: (\d{10}) \d{10} ", program.read())[1]) + 1
-    flags = ["--serial", serial, "--from", PROGRAM, "--patches-only", "--key", vault / "key"]
-    admin.call("release", "sign", PROGRAM, *flags, "-o", vault / "release")
-    return vault / "release"
-
-
-def stage(node):
-    run = node.call("upgrade", "--status", "--json", check=False)
-    return json.loads(run.stdout)["gateways"][0]["state"] if run.stdout else None
-
+from ..releases import sign_release, stage
 
 with Mesh() as mesh:
     (gauge,) = mesh.usual()

@@ -17,36 +17,12 @@ sys.excepthook = lambda *error: (sys.__excepthook__(*error), os._exit(2))
 
 from ..mesh import Mesh, preload  # noqa: E402
 from ..outcome import FAULT, until, verdict, within  # noqa: E402
-from ..releases import Vault, labels  # noqa: E402
+from ..releases import (  # noqa: E402
+    FAST_LAUNCHER,  # noqa: E402
+    Vault,
+    labels,
+)
 
-# A process's monotonic clock runs fast once it has forked, as only the launcher does. So a trial's hour takes 100 s.
-FAST_LAUNCHER = r"""
-#define _GNU_SOURCE
-#include <dlfcn.h>
-#include <pthread.h>
-#include <sys/syscall.h>
-#include <time.h>
-static long long since;
-static long long ns(const struct timespec *t) { return t->tv_sec * 1000000000LL + t->tv_nsec; }
-static struct timespec at(long long n) { return (struct timespec){n / 1000000000, n % 1000000000}; }
-static int (*real_clock)(clockid_t, struct timespec *);
-static long (*real_call)(long, ...);
-static void begin(void) { struct timespec t; real_clock(CLOCK_MONOTONIC, &t); if (!since) since = ns(&t); }
-__attribute__((constructor)) static void load(void) {
-    real_clock = dlsym(RTLD_NEXT, "clock_gettime"), real_call = dlsym(RTLD_NEXT, "syscall");
-    pthread_atfork(0, begin, 0);
-}
-int clock_gettime(clockid_t id, struct timespec *t) {
-    int failed = real_clock(id, t);
-    if (since && id == CLOCK_MONOTONIC) *t = at(since + (ns(t) - since) * 36);
-    return failed;
-}
-long syscall(long number, long a, long b, long c, struct timespec *until, long e, long f) {
-    struct timespec t;
-    if (since && number == SYS_futex && (b & 127) == 9 && until) t = at(since + (ns(until) - since) / 36), until = &t;
-    return real_call(number, a, b, c, until, e, f);
-}
-"""
 # Reads of $BAD_FILE fail for as long as $GLITCH exists.
 GLITCH = r"""
 #define _GNU_SOURCE
