@@ -155,16 +155,17 @@ impl<'a> Once<'a> {
         let (table, records) = (self.table, Record::each_of(group));
         let layout = |it: Record| &table.source_of(it).layout;
         let is_bare = |it: Record| table.source_of(it).is_bare;
-        // A copy that has lost its header is known by its values alone.
+        // A copy that has lost its header is known by its values alone. A header of its own counts before a borrowed one.
+        let rank = |it: Record| (is_bare(it), !layout(it).has_header());
         let mut named = HashMap::new();
         if records.clone().any(is_bare) {
-            records
-                .clone()
-                .filter(|&it| !is_bare(it))
-                .for_each(|it| _ = named.entry(it.values()).or_insert(it.id()));
+            let mut with_names = Vec::from_iter(records.clone().filter(|&it| layout(it).has_header()));
+            with_names.sort_by_key(|&it| rank(it));
+            with_names.into_iter().for_each(|it| _ = named.entry(it.values()).or_insert((rank(it), it.id())));
         }
-        let is_a_copy = |it: Record| is_bare(it) && named.contains_key(it.values());
-        let id = |it: Record| if is_a_copy(it) { named[it.values()] } else { it.id() };
+        let is_a_copy =
+            |it: Record| is_bare(it) && named.get(it.values()).is_some_and(|best| best.0 < rank(it));
+        let id = |it: Record| if is_a_copy(it) { named[it.values()].1 } else { it.id() };
         self.tallies.clear();
         self.tallies.shrink_to(64);
         for record in records.clone().filter(|it| it.is(OLD) && it.is(DATED)) {

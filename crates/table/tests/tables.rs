@@ -625,6 +625,46 @@ fn a_file_that_a_dataset_never_had_holds_up_no_other_and_nor_does_a_station_with
     assert!(memory.update(folder.path()).1.is_short && rows() == [32]);
 }
 
+#[test]
+fn a_dataset_takes_times_with_a_zone_once_all_those_with_none_are_retracted() {
+    for runs_between in [false, true] {
+        let (mut memory, folder) = (Memory::of(&[("s/a", &log(0..30))]), tempfile::tempdir().unwrap());
+        memory.update(folder.path());
+        memory.retract(0, &String::from_iter((0..30).map(row)));
+        if runs_between {
+            memory.update(folder.path());
+        }
+        memory.append("s/b", "time,n\n2027-01-01T00:00+01:00,100\n");
+        assert!(!memory.update(folder.path()).1.is_short);
+        assert_eq!(Vec::from_iter(dataset(folder.path()).1.into_values()), [1]);
+    }
+}
+
+#[test]
+fn an_unsure_listing_holds_a_station_only_if_it_lacks_a_file_and_says_so() {
+    let mut memory = Memory::of(&[("s/a", &log(0..30)), ("s/b", &log(30..40))]);
+    let folder = tempfile::tempdir().unwrap();
+    let rows = || Vec::from_iter(dataset(folder.path()).1.into_values());
+    memory.update(folder.path());
+    memory.listing.unsure.insert("s".to_owned());
+    memory.retract(0, &row(3));
+    assert!(!memory.update(folder.path()).1.is_short && rows() == [39]);
+    memory.append("s/c", "time,more\n2027-01-09,1\n");
+    assert!(!memory.update(folder.path()).1.is_short && rows() == [40]);
+    _ = (memory.listing.files.remove(1), memory.texts.remove(1));
+    let notes = memory.update(folder.path()).1;
+    assert!(notes.is_short && notes.lines().concat().contains("s was left as it was") && rows() == [40]);
+}
+
+#[test]
+fn a_copy_with_no_header_does_not_take_borrowed_names_from_a_row() {
+    let mut memory = Memory::of(&[("s/a-1", &log(0..4)), ("s/a-2", &row(4)), ("s/a", &row(4))]);
+    memory.listing.files[2].follows = Some("s/a-1".to_owned());
+    let got = memory.rows(&of_column("n")).unwrap();
+    assert!(!got.is_short && got.lines.len() == 6, "{}", got.said);
+    assert_eq!(got.lines[5], "s,2027-01-01 01:00:00,a,4");
+}
+
 /// What a logger adds to one of its files: some rows, perhaps after a new header or a bad line, and where the saving is cut.
 fn additions() -> impl Strategy<Value = Vec<(usize, Range<i64>, u8, usize)>> {
     let rows = (0..6000i64, prop_oneof![0..4i64, 0..40i64, 0..2500i64])

@@ -131,15 +131,22 @@ impl Dataset {
             };
             // A station is written whole if a file has gone, and an unsure listing may only have missed that.
             let mut held = BTreeSet::from_iter(listing.unsure.iter().map(String::as_str).filter(|&it| {
-                (!listed.contains(it) || changes.windows.get(it).is_some_and(|it| it.times == Span::ALWAYS))
+                (!listed.contains(it) || is_written_whole(&changes.windows, it))
                     && !self.months.of(it).is_empty()
+                    && !self.has_its_files(it, listing)
             }));
+            for station in &held {
+                let words = format!(
+                    "{station} was left as it was, since not all that its months were made from could be listed."
+                );
+                notes.lack("unlisted", words);
+            }
             changes.windows.retain(|station, _| !held.contains(station));
             let mut table = session.read(listing, mesh, &changes.windows, Purpose::default())?;
             table.tell(|_| Span::ALWAYS, &mut notes);
             let partial = self.weigh_failures(&mut table, &mut held, takes_what_is_at_hand);
             if !is_another_query {
-                self.hold_other_zones(&table, &mut held, &mut notes);
+                self.hold_other_zones(&table, &changes.windows, &mut held, &mut notes);
             }
             changes.windows.retain(|station, _| !held.contains(station));
             table.omitted.extend((0..files.len()).filter(|&at| held.contains(files[at].station())));
@@ -189,6 +196,24 @@ impl Dataset {
         }
     }
 
+    /// Whether a listing has every byte that a station's months were made from, shown or retracted.
+    fn has_its_files(&self, station: &str, listing: &Listing) -> bool {
+        let mut by_key = BTreeMap::<_, Vec<_>>::new();
+        for file in listing.files.iter().filter(|it| it.station() == station) {
+            by_key.entry(&file.version.key).or_default().push(file);
+        }
+        let is_listed = |then: &LoggerFile| {
+            let mut lacking = then.counted();
+            for now in by_key.get(&then.version.key).into_iter().flatten() {
+                now.counted().into_iter().for_each(|it| lacking.remove(it));
+            }
+            lacking.is_empty()
+        };
+        let mut known =
+            self.state.files.iter().map(|it| &it.file).filter(|it| it.station() == station).peekable();
+        known.peek().is_some() && known.all(is_listed)
+    }
+
     /// A file that fails holds up its station, if that may have its rows. Otherwise it is only left out. Returns the stations
     /// that get some of such a file.
     fn weigh_failures<'f>(
@@ -219,14 +244,35 @@ impl Dataset {
     }
 
     /// One column of Parquet cannot hold times with a zone and without, so the station that brings the other kind waits.
-    fn hold_other_zones<'f>(&self, table: &Table<'f>, held: &mut BTreeSet<&'f str>, notes: &mut Notes) {
+    fn hold_other_zones<'f>(
+        &self,
+        table: &Table<'f>,
+        windows: &Windows,
+        held: &mut BTreeSet<&'f str>,
+        notes: &mut Notes,
+    ) {
         let Some(other) =
             [[false, true], [true, false]].iter().position(|it| *it == self.state.columns.zones)
         else {
             return;
         };
-        for (file, scan) in table.files.iter().zip(&table.scans) {
-            if scan.sources.iter().any(|it| it.is_wanted && it.zones[other]) && held.insert(file.station()) {
+        let has_kind =
+            |at: usize, kind: usize| table.scans[at].sources.iter().any(|it| it.is_wanted && it.zones[kind]);
+        let places = 0..table.files.len();
+        // The columns remember their kind after the last row of it has gone.
+        let stays = || {
+            let listed = table.files.iter().map(LoggerFile::station);
+            let kept = BTreeSet::from_iter(
+                listed.filter(|it| !is_written_whole(windows, it)).chain(held.iter().copied()),
+            );
+            places.clone().any(|at| has_kind(at, 1 - other))
+                || kept.iter().any(|it| self.months.has_times(it))
+        };
+        if !places.clone().any(|at| has_kind(at, other)) || !stays() {
+            return;
+        }
+        for (at, file) in table.files.iter().enumerate() {
+            if has_kind(at, other) && held.insert(file.station()) {
                 let words = format!(
                     "{} was left as it was, since only some of these times have a zone, and one column cannot hold both. Give theirs with --zone.",
                     file.station()
@@ -334,6 +380,10 @@ impl Basis {
     fn is_its_own(&self) -> bool {
         *self == Self::default()
     }
+}
+
+fn is_written_whole(windows: &Windows, station: &str) -> bool {
+    windows.get(station).is_some_and(|it| it.times == Span::ALWAYS)
 }
 
 /// That of each file, as far as it has been read.

@@ -55,6 +55,11 @@ impl Months {
             .collect()
     }
 
+    /// Whether any of a station's files has rows with a time.
+    pub fn has_times(&self, station: &str) -> bool {
+        self.of(station).iter().any(|it| start_of(Path::new(it)) != Some(i64::MAX))
+    }
+
     /// Has the months in these windows be those of the table. Returns how many files that changed.
     pub fn write(
         &self,
