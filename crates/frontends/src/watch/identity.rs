@@ -11,7 +11,7 @@ use blindmesh_platform::files::Stat;
 /// A file's mount, inode and birth.
 #[derive(Clone, Copy, Debug)]
 pub struct Identity {
-    /// `None` if it was read from a cursor's slot, since devices are numbered afresh at each boot.
+    /// `None` if it was read from a cursor's slot, or cards have come or gone since. Each mount may give another.
     device: Option<u64>,
     inode: u64,
     /// The low bits of when it was made, in nanoseconds.
@@ -45,6 +45,11 @@ impl Identity {
     /// From what [`Self::to_store`] gave.
     pub const fn stored(inode: u64, born: Option<u32>) -> Self {
         Self { device: None, inode, born, is_birth_fine: false }
+    }
+
+    /// The same, once its card may have come back as another device.
+    pub fn on_any_card(self) -> Self {
+        Self { device: None, ..self }
     }
 
     /// As much of it as outlasts a boot.
@@ -135,6 +140,12 @@ mod tests {
             assert!(!Identities::from_iter([file(1, born)]).may_have(file(2, born)));
             assert!(Identities::from_iter([file(2, born), file(1, born)]).may_have(file(1, born)));
         }
+    }
+
+    #[test]
+    fn a_file_is_the_same_on_a_card_that_has_come_back_as_another_device() {
+        let born = Some((1_800_000_000, 5));
+        assert!(file(1, born).on_any_card().is_surely(file(2, born)));
     }
 
     #[test]

@@ -101,6 +101,15 @@ impl Stretch {
         PADDINGS.into_iter().any(|byte| hash(&vec![byte; self.len.into()]) == self.hash)
     }
 
+    /// Whether it is in a stream of which so many bytes have been `read`, none of them its own.
+    pub fn is_in_rest(self, stream: &mut dyn io::Read, read: u64) -> io::Result<bool> {
+        let Some(before) = self.end.checked_sub(read + u64::from(self.len)) else { return Ok(false) };
+        io::copy(&mut io::Read::take(&mut *stream, before), &mut io::sink())?;
+        let mut bytes = vec![0; self.len.into()];
+        stream.read_exact(&mut bytes)?;
+        Ok(hash(&bytes) == self.hash)
+    }
+
     pub fn is_in(self, file: &Source) -> io::Result<bool> {
         Ok(self.len > 0 && Self::of(file, self.end, self.len.into())? == self)
     }

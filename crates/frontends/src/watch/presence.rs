@@ -132,6 +132,11 @@ impl Presence {
         self.cards_before = std::mem::replace(&mut self.cards, cards);
     }
 
+    /// Whether any card has come or gone since the last look.
+    pub fn have_cards_changed(&self) -> bool {
+        self.cards != self.cards_before
+    }
+
     /// Notes a look that did not find the folder.
     pub fn lose_sight(&mut self) {
         self.cards.clear();

@@ -3,7 +3,7 @@
 use std::io::{self, BufRead, BufReader, Read};
 
 use bzip2::bufread::{BzDecoder, MultiBzDecoder};
-use flate2::bufread::{GzDecoder, MultiGzDecoder};
+use flate2::bufread::{DeflateDecoder, GzDecoder, MultiGzDecoder};
 use lzma_rust2::XzReader;
 use zstd_safe::{DCtx, DParameter, InBuffer, OutBuffer};
 
@@ -14,6 +14,8 @@ const WINDOW_LOG: u32 = 23;
 /// That window, and the decoder's own tables.
 const XZ_KIB: u32 = (1 << (WINDOW_LOG - 10)) + 256;
 const MOST_IN_A_WIDE_WINDOW: u64 = (1 << WINDOW_LOG) - (64 << 10);
+/// So many of a zip file's entries are looked into.
+const MAX_ENTRIES: usize = 256;
 
 /// A way in which a rotation compresses a log.
 #[derive(Clone, Copy, PartialEq)]
@@ -71,6 +73,35 @@ impl Compression {
             }
         })
     }
+}
+
+/// Whether one of a zip file's entries is wanted. Those after one whose header lacks its size are not found.
+pub(super) fn is_any_zipped(
+    zip: &Source,
+    is_wanted: impl Fn(&mut dyn Read) -> io::Result<bool>,
+) -> io::Result<bool> {
+    const HEADER_BYTES: u64 = 30;
+    let mut at = 0;
+    for _ in 0..MAX_ENTRIES {
+        let header = zip.read(at, HEADER_BYTES)?;
+        if header.len() as u64 != HEADER_BYTES || !header.starts_with(b"PK\x03\x04") {
+            break;
+        }
+        let half = |at: usize| u64::from(u16::from_le_bytes([header[at], header[at + 1]]));
+        let (method, size, start) =
+            (half(8), half(18) | half(20) << 16, at + HEADER_BYTES + half(26) + half(28));
+        let packed = BufReader::new(Stream(zip, start));
+        let is_it = match method {
+            0 => is_wanted(&mut packed.take(size)),
+            8 => is_wanted(&mut DeflateDecoder::new(packed)),
+            _ => Ok(false),
+        };
+        if is_it.unwrap_or(false) {
+            return Ok(true);
+        }
+        at = start + size;
+    }
+    Ok(false)
 }
 
 impl<R: BufRead> Read for ZstdDecoder<R> {

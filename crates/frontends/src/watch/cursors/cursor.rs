@@ -276,6 +276,10 @@ pub struct Unended {
     /// Since when, in seconds by the gateway's clock.
     #[n(1)]
     pub since_s: u32,
+    /// Whether no log lacks a reading if they go: their file is no log, they only close a document, or they were read as their
+    /// file was being written anew.
+    #[cbor(n(2), default, skip_if = "is_false")]
+    pub is_no_reading: bool,
 }
 
 fn is_false(flag: &bool) -> bool {

@@ -151,7 +151,7 @@ impl Matcher {
                 // that is being moved.
                 (None, name) => {
                     if name.is_none() && !scan.is_partial {
-                        self.tell_of_missed(scan, number, last_look);
+                        self.tell_of_missed(scan, number, found, last_look);
                     }
                     scan.cursors.update(number, |cursor| cursor.is_gone = name.is_none());
                     self.missing.insert(number, scan.now);
@@ -169,7 +169,7 @@ impl Matcher {
             may_wait -= usize::from(waits);
             let may_be_written = scan.may_still_be_written(number, cursor.is_log() && is_recent);
             if scan.trouble.gone.is_none() && !scan.is_partial {
-                self.tell_of_missed(scan, number, last_look);
+                self.tell_of_missed(scan, number, found, last_look);
             }
             scan.cursors.update(number, |cursor| cursor.is_gone = true);
             if !may_be_written {

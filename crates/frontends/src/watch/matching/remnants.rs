@@ -1,19 +1,22 @@
 //! What was seen of a file that has gone, and is not saved. It is saved from its remnant, or else an alert tells of it.
 
 use std::collections::BTreeMap;
-use std::io;
+use std::io::{self, Read};
 
-use blindmesh_seal::{Displaces, aside_name};
+use blindmesh_seal::{Displaces, aside_name, leaving_no_plaintext};
 
+use super::following::MAX_CANDIDATES;
 use super::{Matcher, Scan};
 use crate::watch::cursors::{Cursor, Unended, hash_name};
+use crate::watch::fingerprint::Fingerprint;
 use crate::watch::found::{Found, SETTLING, ToSave};
 use crate::watch::kept::{Ending, Remnant};
 use crate::watch::missed::Missed;
-use crate::watch::piece::MAX_PART_BYTES;
+use crate::watch::piece::{MAX_PART_BYTES, PieceReader};
 use crate::watch::policy::Kind;
-use crate::watch::records::Shape;
+use crate::watch::records::{SAMPLE_BYTES, Shape, is_line_end, is_row, lines};
 use crate::watch::source::Source;
+use crate::watch::unpacking::is_any_zipped;
 
 /// A cursor keeps only the hash of its name.
 const UNNAMED: &str = "a file that has gone";
@@ -56,12 +59,52 @@ impl Scan<'_> {
                         && Shape::of(file, file.stat()?.len)?.is_text(),
             )
         };
-        Ok(self.lacks_its_remnant(number, cursor, file)? && is_a_table()?)
+        Ok(self.lacks_its_remnant(number, cursor, file)?
+            && is_a_table()?
+            && !self.has_rows_over_a_closing_line(number, cursor, file)?)
+    }
+
+    /// Whether rows have been ended where a line stood that was less of a row, such as `END`.
+    fn has_rows_over_a_closing_line(&self, number: u64, cursor: &Cursor, file: &Source) -> io::Result<bool> {
+        let likeness =
+            |bytes: &[u8]| lines(bytes).map(|it| (is_row(it), it.iter().any(u8::is_ascii_digit))).max();
+        let added = file.read(cursor.saved.len, SAMPLE_BYTES)?;
+        let Some(end) = added.iter().rposition(is_line_end).filter(|_| cursor.saved.len > 0) else {
+            return Ok(false);
+        };
+        let closing = match self.remnants.get(number).filter(|it| it.from == cursor.saved) {
+            Some(it) => PieceReader::new(it.copy.clone(), it.from, it.to).next_block()?,
+            // A restart has forgotten the line, but a logger ends with one like it each time.
+            None => {
+                let from = file.stat()?.len.saturating_sub(SAMPLE_BYTES);
+                file.read(from, SAMPLE_BYTES)?.rsplit(is_line_end).next().map(<[u8]>::to_vec)
+            }
+        };
+        Ok(closing.and_then(|it| likeness(&it)).is_some_and(|it| Some(it) < likeness(&added[..end])))
+    }
+
+    /// Whether a zip file in the folder has all that was seen of a log. That is saved like any other file.
+    fn has_been_zipped(&self, cursor: &Cursor, found: &BTreeMap<String, Found>) -> bool {
+        let Some(tail) = cursor.unended.map(|it| it.tail).filter(|it| it.end == cursor.stamp.len) else {
+            return false;
+        };
+        let is_the_log = |stream: &mut dyn Read| {
+            Ok(Fingerprint::of_stream(&mut *stream, cursor.saved.len)? == Some(cursor.saved)
+                && tail.is_in_rest(stream, cursor.saved.len)?)
+        };
+        let zips = found.iter().filter(|(name, it)| {
+            name.rsplit('.').next().is_some_and(|it| it.eq_ignore_ascii_case("zip"))
+                && it.stamp.is_no_older_than(cursor.stamp)
+        });
+        zips.take(MAX_CANDIDATES).any(|(name, it)| {
+            let search = |zip| leaving_no_plaintext(|| is_any_zipped(&zip, is_the_log));
+            self.open(name, it).and_then(search).unwrap_or(false)
+        })
     }
 
     /// Whether a file lacks the bytes that were seen after all that this cursor has saved.
     pub(super) fn lacks_its_remnant(&self, number: u64, cursor: &Cursor, file: &Source) -> io::Result<bool> {
-        let is_a_line = |it: &Unended| it.tail.end > cursor.saved.len && !it.tail.is_padding();
+        let is_a_line = |it: &Unended| it.tail.end > cursor.saved.len && it.may_be_a_reading();
         let has_it = match self.remnants.get(number).filter(|it| it.from == cursor.saved) {
             Some(remnant) => remnant.to.matches_end(file),
             // A restart has forgotten the line, though not its hash.
@@ -71,16 +114,22 @@ impl Scan<'_> {
     }
 }
 
+impl Unended {
+    fn may_be_a_reading(self) -> bool {
+        !self.is_no_reading && !self.tail.is_padding()
+    }
+}
+
 impl Cursor {
     /// Whether its remnant is to be saved before it is folded. A file that is written whole may have been seen in the midst of that.
     fn is_owed_its_end(&self) -> bool {
         self.is_announced && self.saved.len > 0 && !self.ends_open
     }
 
-    /// Whether a look has seen bytes of its file that are neither saved nor padding.
+    /// Whether a look has seen bytes of its file that are not saved, and may be readings.
     fn lacks_seen_bytes(&self) -> bool {
         let has_more =
-            self.known_len() < self.stamp.len && !self.unended.is_some_and(|it| it.tail.is_padding());
+            self.known_len() < self.stamp.len && self.unended.is_none_or(Unended::may_be_a_reading);
         let was_unpacked = self.offered.is_some_and(|it| it.len > self.saved.len && it.is_unpacked.is_some());
         self.snapshot_len.is_none() && (has_more || was_unpacked)
     }
@@ -148,7 +197,7 @@ impl Matcher {
             let is_cut_short =
                 |it: &Cursor| may_promise_more(it) && it.merge.is_none() && it.has_parts_of_its_own();
             if is_past_reading && scan.cursors.get(number).is_some_and(is_cut_short) {
-                self.tell_of_missed(scan, number, &BTreeMap::new());
+                self.tell_of_missed(scan, number, found, &BTreeMap::new());
                 let name = aside_name(&name, number);
                 found.extend(self.save_as(scan, number, &name, ToSave::OnlyItsName).map(|it| (name, it)));
             }
@@ -156,7 +205,13 @@ impl Matcher {
     }
 
     /// Call it as a cursor's file is taken to have gone. It tells of a log that had bytes which nothing has any more.
-    pub(super) fn tell_of_missed(&self, scan: &mut Scan, number: u64, before: &BTreeMap<String, Found>) {
+    pub(super) fn tell_of_missed(
+        &self,
+        scan: &mut Scan,
+        number: u64,
+        found: &BTreeMap<String, Found>,
+        before: &BTreeMap<String, Found>,
+    ) {
         let Some(cursor) = scan.cursors.get(number).filter(|it| !it.is_gone && it.lacks_seen_bytes()) else {
             return;
         };
@@ -169,13 +224,13 @@ impl Matcher {
         let is_a_log = match name.and_then(|it| scan.options.policy.kind_of(it)) {
             Some(kind) => kind == Kind::Log,
             None => {
-                // With no name, nothing says that it was not declared one.
+                // Its name has gone, but the scan that left those bytes took them for a log's.
                 (cursor.has_grown || cursor.rows().is_some() || name.is_none() && cursor.unended.is_some())
                     && cursor.displaces() != Displaces::Version
                     && !cursor.is_declared_overwritten
             }
         };
-        if is_a_log {
+        if is_a_log && !scan.has_been_zipped(cursor, found) {
             scan.missed.note(name.map_or(UNNAMED, String::as_str), Missed::ROWS, scan.now);
         }
     }

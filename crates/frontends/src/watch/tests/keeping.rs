@@ -180,3 +180,69 @@ fn short_boots_add_up_to_the_wait_for_a_last_row_and_for_deleting() {
     assert_eq!(logger.read("a.csv"), table);
     assert!(!logger.path("a.csv").exists() && !logger.path("b.jpg").exists());
 }
+
+#[test]
+fn a_declared_log_whose_rows_are_written_over_a_closing_line_is_one_file() {
+    for restarts in [false, true] {
+        let mut logger = declaring("a.csv");
+        for count in [10, 20, 30] {
+            logger.write("a.csv", readings(0..count) + "END");
+            logger.round();
+            if restarts {
+                logger.restart();
+            }
+        }
+        logger.assert_lists(&[("a.csv", &readings(0..30))]);
+    }
+}
+
+#[test]
+fn a_file_that_goes_while_the_gateway_is_off_is_a_failure_only_if_it_had_a_reading() {
+    for (name, text, is_declared, is_lost) in [
+        ("a.lock", "4711", false, false),
+        ("a.json", "[\n 1.05,\n 1.15\n]", true, false),
+        ("reading", "4711", true, true),
+        ("a.csv", "1800000000,1.05", false, true),
+    ] {
+        let mut logger = if is_declared { declaring(name) } else { Logger::new() };
+        logger.write("other.csv", readings(0..10));
+        logger.write(name, text);
+        // Its logger has it open, so the first scan leaves its end.
+        let open = File::options().append(true).open(logger.path(name)).unwrap();
+        logger.round();
+        drop(open);
+        logger.restart();
+        logger.remove(name);
+        (0..3).for_each(|_| drop(logger.look_alone()));
+        assert_eq!(logger.look_alone().contains("They are not saved"), is_lost, "{name}");
+    }
+}
+
+#[test]
+fn half_a_row_that_a_restart_forgets_is_no_failure_if_a_zip_has_it() {
+    let entry = |text: &str| {
+        let mut packer = flate2::write::DeflateEncoder::new(Vec::new(), flate2::Compression::default());
+        std::io::Write::write_all(&mut packer, text.as_bytes()).unwrap();
+        let packed = packer.finish().unwrap();
+        let [size, len] = [packed.len(), text.len()].map(|it| u32::try_from(it).unwrap().to_le_bytes());
+        [&b"PK\x03\x04\x14\0\0\0\x08"[..], &[0; 9], &size, &len, &[1, 0, 0, 0], b"a", &packed].concat()
+    };
+    for (zipped, is_lost) in [(readings(0..30), false), (readings(0..20), true), (readings(1..31), true)] {
+        let mut logger = Logger::new();
+        logger.log("a.csv", &[&readings(0..10), &readings(10..20), &readings(20..21)[..12]]);
+        logger.restart();
+        logger.write("a.zip", [entry("another"), entry(&zipped)].concat());
+        logger.replace("a.csv", readings(100..110));
+        logger.look_alone();
+        assert_eq!(logger.look_alone().contains("They are not saved"), is_lost);
+    }
+}
+
+#[test]
+fn an_undated_log_whose_readings_vary_goes_on_in_its_copy() {
+    let (mut logger, rows) = (Logger::new(), "09:00,0.2\n10:00,0.7\n11:00,0.1\n12:00,0.0\n");
+    logger.log("rain.csv", &[&rows[..10], &rows[10..30]]);
+    logger.replace("rain.csv", rows);
+    logger.rest();
+    logger.assert_lists(&[("rain.csv", rows)]);
+}

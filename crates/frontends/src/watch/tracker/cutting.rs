@@ -246,8 +246,9 @@ impl Tracker {
             && !uncut.is_written_whole()
             && shape.ends_in_half_a_row(&file)?;
         let is_unended = is_rows && left > 0 && uncut.must_be_finished_from(len - left)?;
+        let is_no_reading = left > 0 && !uncut.may_have_a_reading_from(len - left, is_rows)?;
         self.cursors.update(number, |cursor| {
-            cursor.unended = unended.map(|tail| Unended { tail, since_s });
+            cursor.unended = unended.map(|tail| Unended { tail, since_s, is_no_reading });
             cursor.ends_open |= ends_open;
         });
         found.has_rows = is_rows;
@@ -465,6 +466,15 @@ impl Uncut<'_> {
             && self.file.has_a_writer() != Some(true)
     }
 
+    /// Whether the bytes that this scan leaves, from `start` on, may be a reading of a log's.
+    fn may_have_a_reading_from(&self, start: u64, is_rows: bool) -> io::Result<bool> {
+        let shows_rows =
+            is_named_for_rows(self.name) || self.shape.has_any_line() || self.shape.begins_a_row();
+        let is_a_log = self.declared == Some(Kind::Log) || is_rows && shows_rows;
+        Ok((self.cursor.has_grown || is_a_log && Stamp::of(self.file)? == self.found.stamp)
+            && !self.shape.is_closed_from(self.file, start)?)
+    }
+
     /// Whether it is new text that ends within a line, which looks like a row or which its writer has open. A document is closed once it is whole.
     fn is_in_mid_line(&self) -> bool {
         let may_be_rows = if self.shape.has_a_line() {
@@ -519,7 +529,9 @@ impl Uncut<'_> {
     /// Whether what follows the last line that has ended, at `start`, is whole as it is.
     fn has_no_more_to_come(&self, start: u64) -> io::Result<bool> {
         let found = self.found;
-        if self.is_written_whole() {
+        // A declared log that has gained whole rows is growing, and its closing line will move again.
+        let has_gained_rows = self.declared == Some(Kind::Log) && (1..start).contains(&self.start);
+        if self.is_written_whole() && !has_gained_rows {
             return Ok(found.holds_still() || found.is_overdue());
         }
         if found.holds_still() && self.shape.is_closed_from(self.file, start)? {

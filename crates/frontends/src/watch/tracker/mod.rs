@@ -448,6 +448,10 @@ impl Tracker {
         }
         self.folder.find_cards(&present, &self.state);
         self.presence.begin_look(&self.folder);
+        if self.presence.have_cards_changed() {
+            // Each learns its device again when its file is found, as after a start.
+            self.cursors.update_where(|_| true, |it| it.stamp.file = it.stamp.file.on_any_card());
+        }
         let Listed { mounts, has_failed, left_alone, .. } = self.take_in(&present, &mut before, now);
         let left_empty = present.iter().find_map(|root| {
             let error = self.presence.check_empty_points(&self.folder, root, &mut self.trouble).err()?;
