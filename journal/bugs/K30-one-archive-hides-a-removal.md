@@ -9,3 +9,5 @@
 **Fix.** [A check grows old](../a-check-grows-old.md), so the leak lasts at most 90 s.
 
 **Test.** `K30` in `testing/known/settled`.
+
+**Expected to fail.** [A script](../../testing/known/bugs/K30_one_archive_hides_a_removal_for_a_while.py) shows the leak within those 90 s.

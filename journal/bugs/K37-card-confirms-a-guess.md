@@ -10,4 +10,4 @@ Status: replaced by [its fix](../receipts-cover-bases.md)
 
 **Not fixed.** Neither a delta nor a watcher's cursor can work without telling whether bytes are the same. `--no-compress` ends the first. Swap, and the current capsule, have no script.
 
-**Test.** Its script in `testing/known/bugs`, which is expected to fail.
+**Expected to fail.** [A script](../../testing/known/bugs/K37_stolen_card_confirms_a_guess_at_a_watched_file.py) shows that a watched file's guess is still confirmed: a right one takes 15 kB, and a wrong one 214. The settled scripts are of `put`, which makes no deltas now.

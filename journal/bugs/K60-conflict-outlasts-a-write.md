@@ -12,3 +12,5 @@ Its lowest bit says that the disk has room. Asking for nothing while it had none
 **Cost.** Nothing up to 32 runs. Each further page is 32 batches and one capsule, once. A crowd of over a thousand runs gets one page, since its gateway is empty at each boot and would pay each time.
 
 **Test.** `K60` in `testing/known/settled`.
+
+**Expected to fail.** [A script](../../testing/known/bugs/K60_conflict_outlasts_a_write_that_couriers_carry.py) shows what is left: only couriers reach the gateway, and they do not bring it all forty histories.

@@ -10,4 +10,4 @@
 
 **Cause, from reading that commit.** The gateway's report lags, and only the station's own page gives its age.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**What was tried.** A running gateway sent a tiny file, and 5 MB after 0, 25 or 30 s. In all four plays `members` had about 5 MB at once, so it has no script. Those were of a later build than `2e17df333`, and the page itself was not looked at.

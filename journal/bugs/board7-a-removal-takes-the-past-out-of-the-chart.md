@@ -6,4 +6,4 @@
 
 **What it takes.** Four stations send data. Remove one with `--not-stolen`.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**What was tried.** No fix yet. [A script](../../testing/known/bugs/board7_removal_takes_a_gateways_past_out_of_the_chart.py) shows it.

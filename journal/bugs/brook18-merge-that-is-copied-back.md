@@ -8,4 +8,4 @@
 
 **Not fixed.** A file that goes while a log has just its bytes could be called that log's twin.
 
-**Test.** Its script in `testing/known/bugs`.
+**Expected to fail.** [A script](../../testing/known/bugs/brook18_merge_that_is_copied_back_is_listed_twice.py) demands that the files have each row once. They have it twice, though `get -r` now warns.

@@ -25,3 +25,5 @@ None of these was built.
 The script showed the bug in 3 plays of 4 at `2e17df333`, and in none of 10 since.
 
 **Tests.** `testing/known/settled/tally6_a_storm_leaves_three_copies_and_reads_are_refused.py`, and `in_a_storm_a_live_write_is_sent_to_more_than_a_third_of_the_archives` in `holder/tests/overload.rs`.
+
+**Expected to fail.** [A script](../../testing/known/bugs/find1_storm_leaves_three_copies_of_a_larger_write.py) shows what is left, with a write of 100 kB. It is a race, and showed in two of its first three plays.

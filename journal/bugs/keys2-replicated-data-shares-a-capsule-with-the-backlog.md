@@ -8,4 +8,4 @@
 
 **A fix to try.** Give each log its own chain.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**What was tried.** No fix yet. [A script](../../testing/known/bugs/keys2_replicated_data_shares_a_capsule_with_the_backlog.py) shows it for a backlog. The next save was not played.

@@ -17,3 +17,5 @@
 **What is left.** A gateway's heads and its backlog are separate reports. A visit that is cut between them, or a courier's partial file that another laptop imported, can show the first without the second.
 
 **Tests.** `latch2` in `testing/known/settled`, which now follows the refusal's advice and reads the backlog. `nor_while_a_gateway_may_have_a_backlog_that_only_it_opens`. `crates/roster/tests/roster/direct_seals.rs` holds the rule against what each view of a random history would seal to.
+
+**Expected to fail.** [A script](../../testing/known/bugs/latch2_partial_export_lets_the_only_laptop_that_opens_a_backlog_go.py) shows what is left, with `export --up-to`. The laptop is retired with no refusal, and the backlog then opens on no laptop.

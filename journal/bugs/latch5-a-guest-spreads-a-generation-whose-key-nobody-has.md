@@ -19,3 +19,5 @@ One that starts without its store forgets the latest generations that only its s
 **What is left.** Carriers that run an earlier release still take the record alone. So does a gateway whose own `data/` is wiped, which is a third failure. What is sealed before an admin's laptop next syncs then takes the phrase.
 
 **Tests.** `latch5` in `testing/known/settled`, which now writes before the second admin starts. `envelopes_that_came_ahead_of_their_generation_go_on_with_it_to_every_kind_of_peer` in `crates/sync`. Four tests of couriers, a wipe and the mending in `crates/cli/tests/revocation/envelopes.rs`.
+
+**Expected to fail.** [A script](../../testing/known/bugs/latch5_wiped_gateway_spreads_a_generation_whose_key_nobody_has.py) shows what is left, with a gateway whose `data/` is wiped. A carrier of an earlier release was not played.

@@ -9,3 +9,5 @@
 **Fixed** for a mesh that is [founded with its archives](../founding.md). For any other it is a stated limit. No fix is possible before the two halves meet, since to refuse here would refuse every new mesh.
 
 **Test.** Its script in `testing/known/settled`.
+
+**Expected to fail.** [A script](../../testing/known/bugs/left25_restored_founder_makes_a_second_mesh.py) shows it for a mesh that is founded with no archives.

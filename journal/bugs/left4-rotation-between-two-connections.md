@@ -20,3 +20,5 @@ A program that has not listed a name goes by the latest listing of any other, fo
 **What nobody can know.** Two programs have the same `User-Agent`, and the second lists or reads the name between the first one's listing and its `GET` on another connection. Those are the requests of one program with a pool, which has seen the old file or its new name.
 
 **Test.** `left4_s3_client_that_reads_on_another_connection_misses_a_rotated_log.py` plays a pool, a `HEAD` first, a name that is handed on, another program's listing and a restart. All five failed before.
+
+**Expected to fail.** [A script](../../testing/known/bugs/left4_two_s3_clients_of_one_kind_miss_a_rotated_log.py) shows the two programs with one `User-Agent`.

@@ -8,4 +8,4 @@
 
 **A fix to try.** Let gateways' signed tips raise it everywhere.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**What was tried.** No fix yet. [A script](../../testing/known/bugs/lim11_loss_is_unknown_to_a_laptop_that_never_counted_it.py) shows it: the laptop that had counted the write raises `below_three` and syncs, and another reads the older version in silence.

@@ -8,4 +8,4 @@
 
 **A fix to try.** Count `prev` as proof among trusted batches (experiments/reads/prev-as-proof.patch).
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**What was tried.** No fix yet. [A script](../../testing/known/bugs/lim12_new_cards_save_stays_in_doubt_after_a_loss.py) shows the new card's save. Two cards that had added different rows to one watched log, dated or not, gave no lasting conflict.

@@ -8,4 +8,4 @@
 
 **A fix to try.** Add a watchdog.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**What was tried.** No fix yet. [A script](../../testing/known/bugs/lim14_proved_release_that_hangs_keeps_its_fix_out.py) shows a proved release that hangs, for 40 s. The other cases were not played.

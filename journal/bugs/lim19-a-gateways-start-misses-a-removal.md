@@ -8,4 +8,4 @@
 
 **A fix to try.** Dial everyone after an unclean start, and finish before any seal leaves.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**What was tried.** No fix yet. [A script](../../testing/known/bugs/lim19_start_misses_a_removal_at_a_slow_archive_that_is_cut_off.py) shows the unannounced removal, at an archive that answers three seconds late. The announced ones were not played.

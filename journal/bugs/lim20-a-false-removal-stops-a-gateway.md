@@ -8,4 +8,4 @@
 
 **A fix to try.** Have a restatement name the one that it replaces.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**What was tried.** No fix yet. [A script](../../testing/known/bugs/lim20_lost_removal_stops_a_gateway.py) shows a lost removal. A false one, and one under junk, were not played.

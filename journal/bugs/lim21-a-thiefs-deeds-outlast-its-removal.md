@@ -8,4 +8,4 @@
 
 **A fix to try.** Suspend them all by default.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**What was tried.** No fix yet. [A script](../../testing/known/bugs/lim21_thiefs_gateway_and_file_outlast_its_removal.py) shows the gateway and the file in the inbox. The others were not played.

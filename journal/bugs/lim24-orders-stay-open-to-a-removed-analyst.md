@@ -8,4 +8,4 @@
 
 **A fix to try.** Judge by the gateway's date too. Rewrap orders.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**What was tried.** No fix yet. [A script](../../testing/known/bugs/lim24_guest_is_shown_a_retracted_header.py) shows the header. The orders were not played.

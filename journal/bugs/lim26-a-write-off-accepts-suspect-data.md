@@ -8,4 +8,4 @@
 
 **A fix to try.** Give that its own flag.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**What was tried.** No fix yet. [A script](../../testing/known/bugs/lim26_write_off_accepts_suspect_data_too.py) shows it.

@@ -8,4 +8,4 @@
 
 **A fix to try.** Ignore descriptions signed after a removal.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**What was tried.** No fix yet. [A script](../../testing/known/bugs/lim27_file_that_comes_after_256_later_ones_is_refused.py) shows the file that comes after 256 later ones. The earlier card was not played.

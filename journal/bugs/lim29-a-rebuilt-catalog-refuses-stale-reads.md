@@ -8,4 +8,4 @@
 
 **A fix to try.** Rebuild from the pins.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**What was tried.** No fix yet. [A script](../../testing/known/bugs/lim29_rebuilt_catalog_refuses_a_stale_read.py) shows it for a laptop that keeps the catalog: `ls --stale` warns, and gives no name. A pinned station was still read after the same damage.

@@ -8,4 +8,4 @@
 
 **A fix to try.** Time alerts by station. Name the start in each visit.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**What was tried.** No fix yet. [A script](../../testing/known/bugs/lim31_archive_that_only_dials_hears_no_fault_of_another.py) shows the archive with no address. The other cases were not played.

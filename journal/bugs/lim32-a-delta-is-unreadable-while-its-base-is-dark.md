@@ -8,4 +8,4 @@
 
 **A fix to try.** Keep deltas until their bases have receipts.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**What was tried.** No fix yet. [A script](../../testing/known/bugs/lim32_delta_is_unreadable_while_its_base_is_dark.py) shows the deltas that do not read, of which `sync` does tell. The power cut was not played.

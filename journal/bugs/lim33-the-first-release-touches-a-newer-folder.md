@@ -8,4 +8,4 @@
 
 **A fix to try.** None: it is released.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**What was tried.** `bdbcb7d` was started on today's folders of an archive, a gateway and a laptop. Each time it called the profile damaged, and no file's bytes had changed, so it has no script. Its other commands were not played.

@@ -8,4 +8,4 @@
 
 **A fix to try.** Warn when the search is cut short.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**What was tried.** Three histories did not show it, so it has no script. A hundred tables were retracted and put again, and each of twelve that were read warned. So did a file of 40 MB with retracted rows in its middle, dated or not. Shared rows of a watched folder were not played.

@@ -13,3 +13,5 @@
 **Cost.** A station whose holders are all dark for over a day sends what it has again.
 
 **Test.** `blindmesh-sim --losses --proofs` wipes two holders beside a dark one. The day has no test.
+
+**Expected to fail.** [A script](../../testing/known/bugs/lim7_courier_does_not_carry_the_copy_of_a_lost_write.py) shows what stays: three trips of a courier do not bring back a file that was `put`, and a link does.

@@ -13,3 +13,5 @@
 **Cost.** One trip's data beyond the budget, and a round of signatures for each gateway at each trip.
 
 **Test.** `a_copy_outlasts_its_budget_until_it_is_confirmed_and_by_courier_until_the_next_word` in `crates/sync/src/publisher/tests/proofs.rs`.
+
+**Expected to fail.** [A script](../../testing/known/bugs/lim8_watch_delete_goes_by_a_couriers_old_receipts.py) shows what stays: the logger's file is deleted, and three more trips do not bring it home.

@@ -13,3 +13,5 @@ Status: replaced by [Following by the table](../following-by-the-table.md)
 **Test.** Its script in `testing/known/settled`.
 
 **Cost.** None.
+
+**Expected to fail.** [A script](../../testing/known/bugs/lock13_follower_repeats_undated_rows_of_a_backup.py) demands that no row comes twice, and all 400 do.

@@ -8,4 +8,4 @@
 
 **A fix to try.** Flag every unended line. Parse quotes.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**What was tried.** No fix yet. [A script](../../testing/known/bugs/note5_log_that_is_begun_again_in_mid_row_gives_half_a_row.py) shows it on real processes.

@@ -8,4 +8,4 @@
 
 **A fix to try.** Check its length and stamp.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**What was tried.** No fix yet. [A script](../../testing/known/bugs/note9_archive_signs_for_a_spool_that_was_changed.py) shows it at the archive that the gateway sends to. Those that it passes the upload on to found the change, and asked again.

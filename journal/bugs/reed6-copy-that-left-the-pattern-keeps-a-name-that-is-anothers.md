@@ -11,3 +11,5 @@
 **What is left.** A copy that has followed its file to a name which does not look like a rotation, such as `old/day.txt`, is still not traced. The folder keeps no note of which copies `get -r` moved.
 
 **Test.** Its script in `testing/known/settled`.
+
+**Expected to fail.** [A script](../../testing/known/bugs/reed6_copy_that_followed_its_file_out_of_the_pattern_goes_stale.py) shows what is left.

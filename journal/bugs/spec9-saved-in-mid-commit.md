@@ -25,3 +25,5 @@ A model that tested the documents' claims found it. After `mv readings.db* elsew
 ## Mended
 
 Such a snapshot is now saved only if it has every row of the last. Otherwise the last stays, and there is an alert. That gives up the commits of one look, of a database that its logger has deleted.
+
+**Expected to fail.** [A script](../../testing/known/bugs/spec9_last_commit_of_a_deleted_database_is_lost.py) shows that the last commit is lost, with an alert.
