@@ -17,8 +17,15 @@ mesh.settle()
 mesh.gauge.start().put("first.txt", b"1.41", "--wait")
 mesh.spread()
 
-# So the gateway's check is a fresh one.
-mesh.gauge("sync")
+
+def sends_to_the_liar():
+    """A new connection would need a new check, so the gateway must have chosen that archive already."""
+    radio.allow(mesh.A), mesh.gauge.restart(), mesh.gauge.put("second.txt", b"1.42", "--wait")
+    radio.allow([liar])
+    return mesh.gauge.may("put", "--wait", "--name", "third.txt", "-", data=b"1.43", limit=2, may_hang=True).rc == 0
+
+
+until(sends_to_the_liar, "the gateway never chooses it", 120)
 radio.allow([liar] if FAULT else others), its_line.allow([liar]), their_line.allow(others)
 removal = mesh.ada.j("remove", "ben", "--trust-nothing", "--yes", "--sync-timeout", "60s")[0]
 assert removal["announced"], "the removal is not announced"
