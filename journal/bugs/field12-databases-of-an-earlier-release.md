@@ -15,3 +15,5 @@ One page of a listing compares 64 MiB, and the next goes on from there. Until al
 | Each laptop compares them, a little at each listing | **Chosen.** It adds no record and no task, and a later fold warns again. A long history takes many listings, and a database of over 128 MiB is not compared. `settle` spares both. |
 
 **Test.** `testing/known/settled/field12_database_of_3246982c_warns_though_it_only_gained_rows.py`.
+
+**Expected to fail.** [A script](../../testing/known/bugs/field12_large_database_of_3246982c_warns_though_it_only_gained_rows.py) shows the database of over 128 MiB, of which the sixth listing still warns.

@@ -8,6 +8,6 @@
 
 **A fix to try.** Warn when the search is cut short.
 
-**What was tried.** Three histories did not show it, so it has no script. A hundred tables were retracted and put again, and each of twelve that were read warned. So did a file of 40 MB with retracted rows in its middle, dated or not. Shared rows of a watched folder were not played.
+**What was tried.** No fix yet. [A script](../../testing/known/bugs/lim6_shared_rows_deep_in_a_large_file_come_twice_in_silence.py) shows shared rows in the middle of 40 MB: `get` of the old file is silent, though `get -r` does count them. Retracted rows were still found among a hundred tables, and in the middle of 40 MB.
 
 **How far it reaches today.** A read looks for shared rows in at most 64 other files, and in 16 MiB at either end of each.

@@ -8,4 +8,4 @@
 
 **A fix to try.** Ignore descriptions signed after a removal.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**What was tried.** No fix yet. [A script](../../testing/known/bugs/note11_gateway_that_refuses_the_question_gives_no_diagnosis.py) shows it for a gateway that has too many open orders. One whose clock was thirty days ahead did answer.

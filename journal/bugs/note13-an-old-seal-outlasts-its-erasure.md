@@ -8,4 +8,4 @@
 
 **A fix to try.** Store periods outside the index. Check by sample.
 
-**What was tried.** Nothing yet. [The ledger](ledger.tsv) names its test.
+**What was tried.** No fix yet. [A script](../../testing/known/bugs/note13_lost_index_puts_off_an_erasure.py) shows the lost index. The upgrade and the power cut were not played.
