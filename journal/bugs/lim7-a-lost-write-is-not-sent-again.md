@@ -15,3 +15,5 @@
 **Test.** `blindmesh-sim --losses --proofs` wipes two holders beside a dark one. The day has no test.
 
 **How far it reaches today.** A courier does not carry a gateway's copy of a lost write. Watched files are saved again, and so do travel.
+
+**Expected to fail.** [A script](../../testing/known/bugs/lim7_courier_does_not_carry_the_copy_of_a_lost_write.py) shows what stays: three trips of a courier do not bring back a file that was `put`, and a link does.
