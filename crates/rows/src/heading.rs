@@ -38,6 +38,11 @@ const UPKEEP: [&str; 9] = [
     "deployed",
     "deployment",
 ];
+/// What ends a calibration or a deployment.
+const FOLLOW_UPS: [&str; 7] = ["due", "next", "retrieval", "retrieved", "recovery", "download", "downloaded"];
+/// What was done to the record, and not to what it is of.
+const FILING: [&str; 9] =
+    ["created", "entered", "received", "modified", "updated", "edited", "uploaded", "imported", "inserted"];
 /// The second of a row's two times, if it has two.
 const LATER: [&str; 8] = ["end", "stop", "to", "off", "change", "modified", "updated", "analysis"];
 const STARTS: [&str; 7] = ["start", "started", "starting", "begin", "beginning", "from", "on"];
@@ -99,6 +104,15 @@ pub fn names_upkeep(heading: &str) -> bool {
 /// Whether it names an interval's end, or when something was done to the record, as `LastChangeDate` does.
 pub fn names_a_later_time(heading: &str) -> bool {
     has_part(heading, &LATER)
+}
+
+pub fn names_a_follow_up(heading: &str) -> bool {
+    has_part(heading, &FOLLOW_UPS)
+}
+
+/// Whether it says when a row reached its table, as `created_at` does.
+pub fn names_filing(heading: &str) -> bool {
+    has_part(heading, &FILING)
 }
 
 pub fn names_a_start(heading: &str) -> bool {

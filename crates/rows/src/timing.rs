@@ -5,7 +5,8 @@
 use crate::cells::Cells;
 use crate::clock::{Clock, Dated, Spelling};
 use crate::heading::{
-    Heading, has_word, is_any, names_a_later_time, names_a_start, names_a_time, names_the_time, names_upkeep,
+    Heading, has_word, is_any, names_a_follow_up, names_a_later_time, names_a_start, names_a_time,
+    names_filing, names_the_time, names_upkeep,
 };
 use crate::layout::Header;
 use crate::remark::Remark;
@@ -189,6 +190,11 @@ impl Reading {
         self.repeats() > 0 && self.repeats() + 1 == self.known().count()
     }
 
+    /// One row does neither.
+    fn moves_on(&self) -> bool {
+        self.repeats() + 1 < self.known().count()
+    }
+
     fn is_of_days(&self) -> bool {
         self.known().all(Time::has_no_time_of_day)
     }
@@ -215,6 +221,7 @@ impl Reading {
             _ if self.is_of_days() == best.is_of_days() => self.rank >= best.rank,
             _ => {
                 is_plainer && self.rank >= best.rank
+                    || best.rank == Rank::Unnamed && self.rank > best.rank && self.moves_on()
                     || !self.is_of_days() && (is_plainer || self.rank >= best.rank)
             }
         }
@@ -267,23 +274,7 @@ impl Evidence<'_> {
         let is_fixed = self.header.is_strict && self.heading(0) == "TIMESTAMP";
         let columns = (0..self.width()).filter(|&at| !is_fixed || at == 0 || is_asked(at));
         let mut readings = Vec::from_iter(columns.filter_map(|at| self.reading_at(at, is_asked(at), asked)));
-        // An end, or a count that may be an uptime, gives way only to a time that stands before it.
-        if let Some(plain) = readings.iter().position(|it| it.rank > Rank::Unlikely) {
-            let (earlier, later) = readings.split_at_mut(plain + 1);
-            let first = &earlier[plain];
-            for it in later.iter_mut().filter(|it| it.rank != Rank::Asked) {
-                let is_an_uptime = it.clock.counts_since_1970()
-                    && !first.clock.counts_since_1970()
-                    && !first.is_of_days()
-                    && !first.stands_still()
-                    && !it.is_near(first);
-                if is_an_uptime
-                    || it.rank < Rank::TheTime && names_a_later_time(self.heading(it.clock.first_column()))
-                {
-                    it.rank = Rank::Unlikely;
-                }
-            }
-        }
+        self.rank_side_by_side(&mut readings);
         // With no heading to say so, a number is the time only if no date contradicts it.
         if let [first, others @ ..] = &mut readings[..]
             && matches!(first.clock, Clock::Date(Dated { count: Some(_), .. }))
@@ -305,6 +296,52 @@ impl Evidence<'_> {
             readings.extend((is_needed && parts.known().next().is_some()).then_some(parts));
         }
         readings
+    }
+
+    /// Mends the ranks that each heading has alone, by the columns beside it.
+    fn rank_side_by_side(&self, readings: &mut [Reading]) {
+        let heading = |it: &Reading| self.heading(it.clock.first_column());
+        if readings.iter().any(|it| it.rank >= Rank::Named && names_a_time(heading(it))) {
+            let filed =
+                readings.iter_mut().filter(|it| it.rank == Rank::Unnamed && names_filing(heading(it)));
+            filed.for_each(|it| it.rank = Rank::Unlikely);
+        }
+        // In a log of calibrations or deployments, those are the rows' own times.
+        if let [first, others @ ..] = readings
+            && first.rank == Rank::Unlikely
+            && names_upkeep(heading(first))
+            && !first.stands_still()
+            && first.known().count() * 2 >= self.rows.len()
+            && !others.is_empty()
+            && others.iter().all(|it| it.rank < Rank::TheTime && names_a_follow_up(heading(it)))
+        {
+            first.rank = Rank::Named;
+            others.iter_mut().for_each(|it| it.rank = Rank::Unlikely);
+        }
+        // An end, or a count that may be an uptime, gives way only to a time that stands before it, and has a claim of its own.
+        let Some(plain) = readings.iter().position(|it| it.rank > Rank::Unlikely) else { return };
+        let (earlier, later) = readings.split_at_mut(plain + 1);
+        let first = &earlier[plain];
+        let is_named = names_a_time(heading(first));
+        for it in later.iter_mut().filter(|it| it.rank != Rank::Asked) {
+            let says_its_epoch = has_word(heading(it), &["timestamp", "ts", "unix", "unixtime", "epoch"]);
+            let is_an_uptime = it.clock.counts_since_1970()
+                && (is_named
+                    || first.rank >= Rank::Named && !says_its_epoch && !names_filing(heading(first)))
+                && !first.clock.counts_since_1970()
+                && !first.is_of_days()
+                && !first.stands_still()
+                && !it.is_near(first);
+            let is_an_end = it.rank < Rank::TheTime
+                && names_a_later_time(heading(it))
+                && (is_named
+                    || names_a_start(heading(first))
+                    || first.is_near(it)
+                    || first.moves_on() && first.repeats() <= it.repeats());
+            if is_an_uptime || is_an_end {
+                it.rank = Rank::Unlikely;
+            }
+        }
     }
 
     fn read(&self, clock: Clock, rank: Rank) -> Reading {

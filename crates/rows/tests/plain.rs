@@ -63,6 +63,41 @@ fn a_short_file_is_dated_as_a_long_one_is() {
 }
 
 #[test]
+fn the_time_of_entry_gives_way_to_a_named_day() {
+    for header in ["id,created_at,sample_date", "id,entered,date"] {
+        let days = |days| times(&hourly(header, "7,2026-06-20 10:HH,2026-05-HH", days));
+        assert_eq!([days(&[8]), days(&[8, 9])], ["08T00:00:00", "08T00:00:00 09T00:00:00"], "{header}");
+    }
+    let unknown = hourly("id,checked,sample_date", "7,2026-06-20 10:HH,2026-05-HH", &[8, 9]);
+    assert_eq!(times(&unknown), "TwoTimes TwoTimes");
+}
+
+#[test]
+fn a_unix_timestamp_counts_before_a_time_that_no_heading_names() {
+    for header in ["id,received,timestamp", "id,rtc,timestamp"] {
+        let text = format!("{header}\n1,2000-01-01 08:00,1777881600\n2,2000-01-01 09:00,1777885200\n");
+        assert_eq!(times(&text), "04T08:00:00+00 04T09:00:00+00", "{header}");
+    }
+}
+
+#[test]
+fn an_end_does_not_give_way_to_a_fixed_date() {
+    is_timed_plainly("site,last_service,end_time", "weir,2026-01-01,2026-05-04 HH:00", "");
+    assert_eq!(
+        times(&hourly("commissioned,end_date", "2026-01-01,2026-05-HH", &[8, 9])),
+        "08T00:00:00 09T00:00:00"
+    );
+}
+
+#[test]
+fn a_log_of_calibrations_is_dated_by_them() {
+    is_timed_plainly("cal_time,due_date,a", "2026-05-04 HH:00,2027-05-HH,1", "");
+    is_timed_plainly("deployment_time,download_date,a", "2026-05-04 HH:00,2026-06-20,1", "");
+    let traps = hourly("deployment_date,retrieval_date", "2026-05-HH,2026-06-HH", &[8, 9]);
+    assert_eq!(times(&traps), "08T00:00:00 09T00:00:00");
+}
+
+#[test]
 fn an_uptime_is_no_count_since_1970() {
     for header in ["rtc,Time (ms),a", "Timestamp,Time (ms),a"] {
         is_timed_plainly(header, "2026-05-04 HH:00,12HH345678,1", "");
