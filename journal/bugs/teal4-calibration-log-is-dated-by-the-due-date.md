@@ -6,8 +6,8 @@
 
 **Cause.** `names_upkeep` makes a column `Rank::Unlikely` by its heading alone, even if it is first, has a time of day, and is the only one that moves on.
 
-**Fix.** A calibration or a deployment is the row's own time if it is the first date, does not stand still, and every other date is what follows it: `due`, `next`, `retrieval`, `recovery` or `download`. Movement alone could not decide, since in `sensor,cal_date,sample_date` the first differs from row to row too.
+**Fix.** A calibration or a deployment is the row's own time if it is the first date, does not stand still, and every other date is what follows it: `due`, `next`, `retrieval`, `recovery` or `download`. Movement alone could not decide, since in `sensor,cal_date,sample_date` the first differs from row to row too. Under other words, a calibration that rises at every row is as likely as later days that move on. It then wins if it has a time of day, and otherwise the file is refused until `--time` chooses.
 
-**Cost.** What is left: beside a date under any other word, as in `cal_time,report_date`, the calibration still gives way in silence. `--time` chooses it.
+**Cost.** What is left: beside a date under any other word, as in `cal_time,report_date`, the calibration still gives way in silence if the file has one row, if its times repeat, or if the other date stands still or has a time of day. `--time` chooses it.
 
 **Tests.** `testing/known/settled/teal4_calibration_log_is_dated_by_the_due_date.py`, and `a_log_of_calibrations_is_dated_by_them` in crates/rows/tests/plain.rs.

@@ -313,10 +313,19 @@ impl Evidence<'_> {
             && !first.stands_still()
             && first.known().count() * 2 >= self.rows.len()
             && !others.is_empty()
-            && others.iter().all(|it| it.rank < Rank::TheTime && names_a_follow_up(heading(it)))
+            && others.iter().all(|it| it.rank < Rank::TheTime)
         {
-            first.rank = Rank::Named;
-            others.iter_mut().for_each(|it| it.rank = Rank::Unlikely);
+            let rises = first.moves_on() && first.steps().all(|it| it > 0);
+            if others.iter().all(|it| names_a_follow_up(heading(it))) {
+                first.rank = Rank::Named;
+                others.iter_mut().for_each(|it| it.rank = Rank::Unlikely);
+            } else if rises
+                && others
+                    .iter()
+                    .all(|it| it.moves_on() && it.is_of_days() && !names_a_later_time(heading(it)))
+            {
+                first.rank = Rank::Named;
+            }
         }
         // An end, or a count that may be an uptime, gives way only to a time that stands before it, and has a claim of its own.
         let Some(plain) = readings.iter().position(|it| it.rank > Rank::Unlikely) else { return };
@@ -534,10 +543,10 @@ impl Evidence<'_> {
         }
         let [plain, halved] = [None, Some(at)]
             .map(|half| self.read(Clock::Date(Dated { half, ..dated.clone() }), Rank::Unlikely));
-        let is_of_twelve =
-            plain.known().flat_map(|it| it.stamps()).all(|it| it.civil.hour() <= 12 && it.offset.is_none());
+        let is_of_twelve = plain.known().flat_map(|it| it.stamps()).all(|it| it.civil.hour() <= 12);
         let rises = |it: &Reading| it.steps().all(|it| it >= 0);
         match self.heading(at) {
+            _ if plain.known().flat_map(|it| it.stamps()).any(|it| it.offset.is_some()) => Some(false),
             heading if has_word(heading, &HALVES) || names_a_time(heading) => Some(true),
             _ if !is_of_twelve => Some(false),
             heading => (heading.is_empty() || rises(&halved) && !rises(&plain)).then_some(true),

@@ -93,8 +93,19 @@ fn an_end_does_not_give_way_to_a_fixed_date() {
 fn a_log_of_calibrations_is_dated_by_them() {
     is_timed_plainly("cal_time,due_date,a", "2026-05-04 HH:00,2027-05-HH,1", "");
     is_timed_plainly("deployment_time,download_date,a", "2026-05-04 HH:00,2026-06-20,1", "");
+    assert_eq!(
+        times(&hourly("cal_time,report_date", "2026-05-04 HH:00,2026-06-HH", &[8, 9])),
+        "04T08:00:00 04T09:00:00"
+    );
+    assert_eq!(times(&hourly("cal_date,report_date", "2026-05-HH,2026-06-HH", &[8, 9])), "TwoTimes TwoTimes");
     let traps = hourly("deployment_date,retrieval_date", "2026-05-HH,2026-06-HH", &[8, 9]);
     assert_eq!(times(&traps), "08T00:00:00 09T00:00:00");
+}
+
+#[test]
+fn a_time_with_its_own_offset_takes_no_half_from_beside_it() {
+    let text = "time,period,a\n2026-05-04T08:00:00Z,PM,1\n2026-05-04T20:00:00Z,AM,2\n";
+    assert_eq!(times(text), "04T08:00:00+00 04T20:00:00+00");
 }
 
 #[test]
