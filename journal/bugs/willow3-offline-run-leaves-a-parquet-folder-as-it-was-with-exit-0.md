@@ -14,6 +14,6 @@ The only warning is the usual one, that the laptop may lack newer data. A new fo
 
 **Fix.** A window of all times was only a guess that a file had gone. `Dataset::has_its_files` now asks the question itself: an unsure station is held only if the listing lacks a byte that its months were made from, whether shown or retracted. A station that is held is named in a warning, and counts as a lack.
 
-**Cost.** A retracted file is listed only beside files that may be its copies. Where it is not, an offline run cannot tell it from a file that it missed, so the station keeps its months until a run is in reach of the archives, and each run says so.
+**Cost, and what is left.** The forms with `--until` and a new column are mended, and so is the retraction of a log's part. The first form, a retracted upload, is only narrowed: its rows stay, and the script passes because the run now says so. A retracted file is listed only beside files that may be its copies. Where it is not, an offline run cannot tell it from a file that it missed, so the station keeps its months until a run is in reach of the archives, and each run says so. The cure is for the listing to carry the keys of all the pattern's retracted files.
 
 **Tests.** `testing/known/settled/willow3_offline_run_leaves_a_parquet_folder_as_it_was_with_exit_0.py`, and `an_unsure_listing_holds_a_station_only_if_it_lacks_a_file_and_says_so` in crates/table/tests/tables.rs.
