@@ -10,4 +10,4 @@
 
 **Cost.** `id,created_at,purchase_date` is dated by the purchase, as in `2e17df333`. What is left: under a word that is not listed, such as `id,checked,sample_date`, a file of one row or of one day's samples is still dated by `checked` in silence. A `created_at` that is the first column of all still counts as the time.
 
-**Tests.** `testing/known/settled/teal1_time_of_entry_beats_the_sample_date.py`, and `the_time_of_entry_gives_way_to_a_named_day` in crates/rows/tests/plain.rs.
+**Tests.** `testing/known/settled/teal1_time_of_entry_beats_the_sample_date.py`, and `the_time_of_entry_gives_way_to_a_named_day` in crates/rows/tests/plain.rs. What is left is shown by `testing/known/bugs/teal1_lone_sample_is_dated_by_when_it_was_checked.py`.

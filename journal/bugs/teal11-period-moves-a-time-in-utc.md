@@ -10,4 +10,4 @@
 
 **Cost.** Beside a time of 24 hours with no offset, such a column is still taken for part of the time, and is not shown. A morning's rows could not tell, and a short file must be read as a long one is.
 
-**Tests.** `a_time_with_its_own_offset_takes_no_half_from_beside_it` in crates/rows/tests/plain.rs.
+**Tests.** `a_time_with_its_own_offset_takes_no_half_from_beside_it` in crates/rows/tests/plain.rs. What is left is shown by `testing/known/bugs/teal11_period_vanishes_beside_a_time_of_24_hours.py`.

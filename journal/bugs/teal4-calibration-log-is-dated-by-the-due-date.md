@@ -10,4 +10,4 @@
 
 **Cost.** What is left: beside a date under any other word, as in `cal_time,report_date`, the calibration still gives way in silence if the file has one row, if its times repeat, or if the other date stands still or has a time of day. `--time` chooses it.
 
-**Tests.** `testing/known/settled/teal4_calibration_log_is_dated_by_the_due_date.py`, and `a_log_of_calibrations_is_dated_by_them` in crates/rows/tests/plain.rs.
+**Tests.** `testing/known/settled/teal4_calibration_log_is_dated_by_the_due_date.py`, and `a_log_of_calibrations_is_dated_by_them` in crates/rows/tests/plain.rs. What is left is shown by `testing/known/bugs/teal4_lone_calibration_is_dated_by_its_report.py`.

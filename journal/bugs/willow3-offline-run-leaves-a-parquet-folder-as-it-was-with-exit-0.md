@@ -16,4 +16,4 @@ The only warning is the usual one, that the laptop may lack newer data. A new fo
 
 **Cost, and what is left.** The forms with `--until` and a new column are mended, and so is the retraction of a log's part. The first form, a retracted upload, is only narrowed: its rows stay, and the script passes because the run now says so. A retracted file is listed only beside files that may be its copies. Where it is not, an offline run cannot tell it from a file that it missed, so the station keeps its months until a run is in reach of the archives, and each run says so. The cure is for the listing to carry the keys of all the pattern's retracted files.
 
-**Tests.** `testing/known/settled/willow3_offline_run_leaves_a_parquet_folder_as_it_was_with_exit_0.py`, and `an_unsure_listing_holds_a_station_only_if_it_lacks_a_file_and_says_so` in crates/table/tests/tables.rs.
+**Tests.** `testing/known/settled/willow3_offline_run_leaves_a_parquet_folder_as_it_was_with_exit_0.py`, and `an_unsure_listing_holds_a_station_only_if_it_lacks_a_file_and_says_so` in crates/table/tests/tables.rs. What is left is shown by `testing/known/bugs/willow3_offline_folder_keeps_a_retracted_upload.py`.
