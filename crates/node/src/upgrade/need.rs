@@ -126,10 +126,11 @@ impl Gateway {
         if lacking_bytes > 0 {
             return Ok(Need::Fetch(patch));
         }
-        let (size, Some(may_run)) = (build.size, target.may_run(platform)) else { return Ok(Need::Nothing) };
+        // Also while others go first, or it would be chosen again as soon as it had lost its place.
         if self.syncs_by_command.load(Relaxed) {
             return Err("its node is not running, and only `blindmesh run` can try a release".to_owned());
         }
+        let (size, Some(may_run)) = (build.size, target.may_run(platform)) else { return Ok(Need::Nothing) };
         Ok(Need::Try(Try { may_run, target, patch, size, number }))
     }
 

@@ -158,6 +158,10 @@ impl Relay {
         let first = rollout.first.as_ref()?;
         let named = self.shelf.overview().gateways.into_iter().filter(|it| rollout.names(it.id));
         let (refusers, able): (Vec<_>, Vec<_>) = named.partition(|it| it.state == Progress::Refused);
+        // A release that has failed on one of the first is tried on no more.
+        if able.iter().any(|it| first.contains(it.id) && it.state.is_trouble()) {
+            return None;
+        }
         let (mut kept, rest): (Vec<_>, Vec<_>) =
             able.iter().map(|it| it.id).partition(|&it| first.contains(it));
         // All of the first may have been removed.
