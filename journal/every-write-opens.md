@@ -38,6 +38,15 @@ The proof has three parts, in `node/admin/last_keys.rs`.
 
 A gateway's heads came from sightings, which a restart forgets and a courier does not bring. So the record of who has heard of a removal now also keeps the first heads that show the generation after it.
 
+That still refused [ordinary changes of laptop](bugs/alder1-a-laptop-cannot-retire-beside-a-backlog-that-others-open.md). We had asked that nothing be waiting, and in a fleet something always is.
+
+| Option | Outcome |
+|---|---|
+| Note whether a removal ever left without its generation. | It would clear a spare too. But only the laptop that is leaving could know, and earlier releases kept no such note. |
+| Have archives keep what waited when a gateway first showed late heads. | It is more state, and a new message to pass it on. |
+| Give the doubt a flag of its own. | It proves nothing, and would soon be in every script. |
+| **Read the capsule of a batch that has arrived, and what that says was waiting.** | Chosen, beside the heads. It is signed and durable, and couriers and earlier releases bring it too. It cannot clear a gateway that has sent nothing since. |
+
 ## A removal that is awaited
 
 | Option | Outcome |

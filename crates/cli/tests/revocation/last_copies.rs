@@ -83,11 +83,14 @@ fn the_last_laptop_that_opens_some_data_is_not_retired_until_its_sync_has_rewrap
     let news = export(&mesh, "analyst-1")?;
     [old, gateway].iter().try_for_each(|node| import(node, &news).map(drop))?;
     mesh.admit_with(old, std::slice::from_ref(&new), &["--admin", OFFLINE])?;
+    let written = write(gateway, "level", 300)?;
+    // Until it has heard of the new laptop, it would go on sealing so, and that alone is a ground to refuse.
+    import(gateway, &export(&mesh, "analyst-0")?)?;
     mesh.of(Role::Archive).try_for_each(|it| it.start())?;
-    let written = publish(gateway, "level")?;
+    gateway.sync()?;
 
     let retire = || new.command(["remove", "analyst-0", "--not-stolen", "--yes", "--sync-timeout=60s"]);
-    assert!(refusal(retire()).contains("sealed only to analyst-0"));
+    assert!(refusal(retire()).contains("some data may be sealed only to analyst-0"));
     assert!(new.status()?.roster.generation.is_some(), "a command's own sync mints");
     let plan: serde_json::Value =
         new.json(&["remove", "analyst-0", "--trust-nothing", "--dry-run", OFFLINE])?;
@@ -116,6 +119,28 @@ fn nor_while_a_gateway_may_have_a_backlog_that_only_it_opens() -> Result<()> {
     assert!(refusal(retire()).contains("sealed only to analyst-0"));
     old.sync()?;
     wait_until("the retirement", || Ok(new.output(retire()).is_ok()))?;
+    await_reads(&new, [&backlog])
+}
+
+#[test]
+fn but_a_gateways_arrived_batches_clear_it_though_every_sighting_is_forgotten() -> Result<()> {
+    let mut mesh = Mesh::running(2, 3, 1)?;
+    let new = mesh.add(Role::Analyst);
+    let (old, gateway) = (&mesh["analyst-0"], &mesh["gateway-0"]);
+    old.remove("gateway-1", &["--trust-nothing"])?;
+    mesh.await_roster_of("analyst-0", "archive-0 archive-1 archive-2")?;
+    gateway.sync()?;
+    publish(gateway, "level")?;
+    gateway.kill();
+    let backlog = write(gateway, "flow", 100)?;
+    mesh.of(Role::Archive).for_each(|it| it.kill());
+    mesh.of(Role::Archive).try_for_each(|it| it.start())?;
+    mesh.admit_with(old, std::slice::from_ref(&new), &["--admin"])?;
+    old.sync()?;
+
+    let retire = || new.command(["remove", "analyst-0", "--not-stolen", "--yes", "--sync-timeout=5s"]);
+    wait_until("the retirement", || Ok(new.output(retire()).is_ok()))?;
+    gateway.sync()?;
     await_reads(&new, [&backlog])
 }
 

@@ -102,7 +102,7 @@ pub enum AdminError {
     )]
     LastToOpen(String),
     #[error(
-        "unsent data of {gateways} may be sealed only to {laptops}, and would then take the recovery phrase to read. Let each gateway sync, or carry a courier's file there and back. Then run `blindmesh sync` on {laptops}, until `status` shows 0 to rewrap, and try again with a link. Or add --force, and run `blindmesh recover keys` once that data has arrived"
+        "unsent data of {gateways} may be sealed only to {laptops}, and would then take the recovery phrase to read. Let each gateway sync, or carry a courier's file there and back, or remove one that has never been used. Then run `blindmesh sync` on {laptops}, until `status` shows 0 to rewrap, and try again with a link. Or add --force, and run `blindmesh recover keys` once that data has arrived"
     )]
     LastToOpenBacklog { laptops: String, gateways: String },
     #[error(

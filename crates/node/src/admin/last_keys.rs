@@ -1,11 +1,14 @@
 //! The proof that laptops which leave are not the last that can open some data, whether or not that has arrived.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::MachineId;
-use tokio::time::{Instant, sleep};
+use futures_util::{StreamExt, stream};
+use tokio::time::{Instant, sleep, sleep_until};
 
+use super::unread::RUNS_AT_ONCE;
 use super::{Admin, AdminError, names_of};
 
 /// Archives pass on what they have heard of gateways every two seconds.
@@ -77,6 +80,7 @@ impl Admin {
         let gateways = roster.members().filter(|it| it.role == Role::Gateway).map(|it| it.id);
         let mut gateways =
             Vec::from_iter(gateways.filter(|&it| !leaving.contains(&it) && !seals.were_over_before(it)));
+        let mut asked = BTreeMap::new();
         loop {
             gateways.retain(|&gateway| {
                 !self.driver.with_engine(|engine, now| {
@@ -85,6 +89,18 @@ impl Admin {
                             && engine.unsent_of(gateway, std::iter::empty(), now) == 0
                 })
             });
+            // The archives are asked again only when their answer could differ.
+            let (in_reach, mut proofs) = (self.archives.in_reach().len(), Vec::new());
+            for &gateway in &gateways {
+                let logs = self.logs_of(gateway);
+                let question = (logs.clone(), in_reach);
+                if asked.insert(gateway, question.clone()) != Some(question) {
+                    proofs.push(self.if_past_stranded_seals(gateway, logs, &seals));
+                }
+            }
+            let proofs = stream::iter(proofs).buffer_unordered(RUNS_AT_ONCE);
+            let proved: Vec<_> = proofs.take_until(sleep_until(deadline)).collect().await;
+            gateways.retain(|&it| !proved.contains(&Some(it)));
             if gateways.is_empty() || Instant::now() + LOOK_EVERY > deadline {
                 return gateways;
             }

@@ -12,6 +12,7 @@ mod error;
 mod keep;
 mod landmarks;
 mod last_keys;
+mod late_batches;
 mod log;
 mod recover;
 mod remove;

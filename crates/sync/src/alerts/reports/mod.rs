@@ -231,14 +231,15 @@ impl Reports {
     /// How many objects a gateway has said that it has waiting, at a visit or in a letter, that are not `listed`.
     /// It may have saved more since, so none is no proof of anything.
     pub fn waiting(&self, gateway: MachineId, listed: &[Run], now: Now) -> u64 {
+        self.waiting_at(gateway, listed, now).iter().map(|it| it.end - it.start).sum()
+    }
+
+    /// The positions of those.
+    pub fn waiting_at(&self, gateway: MachineId, listed: &[Run], now: Now) -> RangeSet<u64> {
         let reported = self.gateways.get(&gateway).into_iter().flat_map(|known| known.backlogs(now));
         let lettered = self.lettered.get(&gateway).into_iter().flatten().filter(|it| !it.is_empty());
         let listed: RangeSet<_> = listed.iter().map(Run::positions).collect();
-        let waiting: RangeSet<_> = reported
-            .flat_map(|it| it.unlisted(&listed))
-            .chain(lettered.flat_map(|it| listed.gaps(it)))
-            .collect();
-        waiting.iter().map(|it| it.end - it.start).sum()
+        reported.flat_map(|it| it.unlisted(&listed)).chain(lettered.flat_map(|it| listed.gaps(it))).collect()
     }
 
     /// Tells an archive what couriers have brought to this laptop.
