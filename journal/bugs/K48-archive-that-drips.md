@@ -13,3 +13,5 @@ One that talks, and leaves a question about its own claim unanswered for two sec
 **Not built.** One deadline for a whole read would fail a read from a slow bucket, which may rightly take an hour. So there is none while fewer than three archives are in reach, or the laptop's own line is slow, since nobody can then be blamed.
 
 **Test.** Its script in `testing/known/settled`.
+
+**Expected to fail.** [A script](../../testing/known/bugs/K48_archive_that_drips_holds_up_a_read_while_few_are_in_reach.py) shows the read that has no deadline while only two archives are in reach.
