@@ -237,6 +237,7 @@ Each page begins with its status: current, replaced by another page, replaced in
 | [A flaky fault test](flaky-convergence.md) | Asking for a status kept it from being refreshed |
 | [An attack on upgrades from the office](attack-on-upgrades.md) | What a tester found in the launcher and the rollouts, and what held |
 | [An attack on seats](attack-on-seats.md) | How few seats let a start miss an announced removal, and what held |
+| [The hunts](hunts/README.md) | What testers found in `2e17df333`, and in the fixes that followed it |
 | [Standing by, and diagnosing](standby-and-diagnosis.md) | Reaching a gateway whose proved program crashes, or that sends no data |
 | [An attack on turnover, standbys and packed pictures](attack-on-turnover-and-standby.md) | What a tester tried, the five faults that were mended, and the one that was not |
 | [Attacking it](attack.md) | What a stolen key, a stranger and a fuzzer found |
