@@ -34,7 +34,8 @@ This count is what is left of the old guess. It is sound for what it now decides
 | A new message | It needs a new protocol, and a second copy of the reading and the signing. |
 | **Two optional fields in the loss that archives already sign** | Chosen. `unheard` makes it unfound, and `found` tells of what is back. |
 
-The last release drops fields that it does not know before it checks a signature. So it takes an unfound for a forgery, asks three archives, and says that it cannot tell, which is true.
+The last release drops fields that it does not know before it checks a signature. So it takes an unfound for a forgery, asks three archives, and says that it cannot tell.
+We thought that harmless, but it then saves no watched file again ([osier3](bugs/osier3-old-gateway-saves-nothing-again-while-an-archive-is-dark.md)). So it is given a plain loss where its own archives would have given one.
 It would do the same for ever with a `found`, so a word that has only that travels beside the verdict.
 
 A question could not gain a field, since an archive hashes what it has decoded. So a position whose return is wanted is listed twice, and the question is dated by an empty stretch. Older archives pass over both.
@@ -55,6 +56,7 @@ A record of the last release is believed. Its `Announced` came from three signat
 A gateway that nobody waits on never hears that its writes are announced, so its budget would never be kept. It now asks by itself when such copies are in the way and its radio is awake. That is once for each budget's worth of data, and at most every eight seconds.
 
 What is only missing may go for a new save. One archive's word must not be able to fill a card, and the reading that would be refused is surely lost.
+So may what is lost, once three archives have stored its bytes again and lack only the keys ([osier1](bugs/osier1-useless-copies-fill-the-card-after-a-loss.md)).
 
 ## Wrong guesses
 

@@ -74,7 +74,8 @@ struct Printed<'a> {
 const OUT_OF_REACH: &str = "three archives signed for some data that none in reach has, so readers may not see it yet. This machine keeps its \
     copy. That ends by itself when they are back, and `blindmesh sync` then succeeds";
 const UNANNOUNCED: &str = "the data is safe, since three archives have it, but readers may not see it yet: too few archives \
-    are in reach to announce it. That ends by itself when they are back, and `blindmesh sync` then succeeds";
+    are in reach to announce it, or they run a release too old to confirm it afresh. That ends by itself when they are back or \
+    upgraded, and `blindmesh sync` then succeeds";
 
 /// What to say of [what is owed](Confirmed::owed).
 pub fn explain_owed(confirmed: &Confirmed) -> Option<String> {

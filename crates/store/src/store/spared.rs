@@ -12,6 +12,9 @@ use crate::log::{Log, LogName};
 use crate::segment::{SEGMENTS, large_path};
 use crate::{Bodies, Error, Result};
 
+/// Last copies are in the way once they take one part in so many of the room that the store could have.
+const CROWDING_PART: u64 = 8;
+
 #[derive(Default)]
 pub(super) struct Spared {
     /// The finished segments that are known to have nothing but lists.
@@ -92,6 +95,13 @@ impl Store {
             });
         }
         sizes.into_iter().map(|(_, bytes)| bytes).sum()
+    }
+
+    /// Whether the copies that never go take room that new saves would miss.
+    pub fn is_crowded_by_last_copies(&mut self) -> bool {
+        let stored = self.stored_bytes();
+        let kept = if self.options.is_spare { stored.saturating_sub(self.spare_bytes()) } else { 0 };
+        self.owners_disk.free_bytes().is_ok_and(|free| kept > free.saturating_add(stored) / CROWDING_PART)
     }
 
     /// The oldest of the least needed segments that may go for this reason.

@@ -61,9 +61,10 @@ impl Engine {
         asked: u32,
         missing: &[Range<u64>],
         verdict: Option<Verdict>,
+        sealed: &[Range<u64>],
     ) {
         self.deliveries.questions.on_losses(cx!(self), conn, asked, verdict.as_ref());
-        self.side.with_publisher(|it| it.on_losses(cx!(self), conn, asked, missing, verdict));
+        self.side.with_publisher(|it| it.on_losses(cx!(self), conn, asked, missing, verdict, sealed));
     }
 
     pub(super) fn tick_losses(&mut self) {

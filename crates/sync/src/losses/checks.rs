@@ -11,7 +11,7 @@ use blindmesh_seal::{MachineId, Signature};
 use blindmesh_store::{Result, Run, WriteNumber};
 use rangemap::RangeSet;
 
-use super::rule::{Search, announced, lost_sides, search, unclaimed, unexplained};
+use super::rule::{Search, announced, lost_sides, sealed, search, to_call_lost, unclaimed, unexplained};
 use super::signing::Signing;
 use super::{Asked, set_of, without};
 use crate::cx::Cx;
@@ -23,7 +23,7 @@ use crate::query::Asker;
 use crate::quorum::{Book, Certainty, Purpose};
 use crate::statement::key_prefix;
 use crate::transfer::Transfer;
-use crate::wire::{Found, Loss, Message, Query, Question, Standing, Unheard, Verdict};
+use crate::wire::{Found, Loss, Message, Query, Question, Sealed, Standing, Unheard, Verdict};
 use crate::{ConnId, Now};
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
@@ -63,6 +63,8 @@ struct Check {
     since: Now,
     stage: Stage,
     has_sought_sides: bool,
+    /// The last write when the producer's copies had been taken.
+    taken: Option<WriteNumber>,
     /// Once there has been a certain read: the members that have not said what they have since.
     unheard: Option<BTreeSet<MachineId>>,
     /// The positions whose announcements we have had a quorum store, once that has been tried.
@@ -86,9 +88,8 @@ enum Stage {
         bytes: u64,
         moved_at: Now,
     },
-    /// Our disk is to have this write, and the others have until then to give us the keys.
+    /// Our disk is to have those, and the others have until then to give us the keys.
     Storing {
-        written: WriteNumber,
         until: Now,
     },
     /// A quorum is to store the announcements of these positions.
@@ -139,6 +140,7 @@ impl LossChecks {
             since: cx.now,
             stage: Stage::Reading(None),
             has_sought_sides: false,
+            taken: None,
             unheard: None,
             spread: None,
         };
@@ -260,12 +262,13 @@ impl Check {
                     self.give_up(cx, missing);
                     return Ok(false);
                 }
-                self.stage = Stage::Storing { written: cx.store.written(), until };
+                self.taken = Some(cx.store.written());
+                self.stage = Stage::Storing { until };
                 cx.commit_now();
                 Ok(true)
             }
-            &mut Stage::Storing { written, until } => {
-                if cx.store.durable() < written && cx.now < until + SILENCE {
+            &mut Stage::Storing { until } => {
+                if !self.has_stored(cx) && cx.now < until + SILENCE {
                     return Ok(true);
                 }
                 if self.unheard.is_none() {
@@ -352,6 +355,10 @@ impl Check {
         true
     }
 
+    fn has_stored(&self, cx: &Cx) -> bool {
+        self.taken.is_none_or(|written| cx.store.durable() >= written)
+    }
+
     /// What is lost or unfound. Nothing is before there has been a certain read.
     fn lacked(&self, cx: &Cx, view: View, missing: &RangeSet<u64>) -> RangeSet<u64> {
         let lacked = |unheard| unexplained(cx, view, (self.producer, &self.question), missing, unheard);
@@ -390,6 +397,8 @@ impl Check {
         let (lacked, found) = (self.lacked(cx, view, &search.missing), self.found_in(search));
         let unheard = self.unheard.iter().flatten().map(|&it| key_prefix(it)).take(ARCHIVES_NAMED);
         let unheard = Some(Unheard(unheard.collect())).filter(|it| !it.0.is_empty());
+        let lost = |unheard| to_call_lost(view, (self.producer, &self.question), &lacked, unheard);
+        let lost = self.unheard.as_ref().map(lost).unwrap_or_default();
         let in_book = view.book.positions(self.producer);
         // Where we cannot trace the claims, we only put it to the archives that can.
         let traced = without(found.clone(), &search.untraced);
@@ -408,8 +417,7 @@ impl Check {
         let is_agreed = |loss: &Loss| {
             let Found { held, announced: theirs } = loss.found.clone().unwrap_or_default();
             let is_within = |some: RangeSet<u64>, all: &RangeSet<u64>| without(some, all).is_empty();
-            is_within(loss.positions(), &lacked)
-                && (loss.positions().is_empty() || loss.unheard.is_some() || unheard.is_none())
+            is_within(loss.positions(), if loss.unheard.is_some() { &lacked } else { &lost })
                 && (&set_of(loss.traceless.clone()) & &in_book).is_empty()
                 && is_within(set_of(held), &traced)
                 && is_within(set_of(theirs), &announced)
@@ -422,7 +430,10 @@ impl Check {
         // The rest is news at the next question.
         let first =
             |positions: &RangeSet<u64>| Vec::from_iter(positions.iter().take(ASKED_STRETCHES).cloned());
-        let news = self.news_among(&lacked);
+        let (news, unheard) = match self.news_among(&lost) {
+            lost if lost.is_empty() => (self.news_among(&lacked), unheard),
+            lost => (lost, None),
+        };
         // A loss is signed alone, so that earlier releases can check it. It is news only once.
         let tells_of_found = !found.is_empty() && (news.is_empty() || unheard.is_some());
         let loss = Loss {
@@ -451,8 +462,18 @@ impl Check {
             }
             verdict => (verdict, None),
         };
+        // If the index cannot say, the producer keeps its copies, and asks again.
+        let sealed = match &self.wish {
+            Wish::Mending(Some(copies)) if self.has_stored(cx) => {
+                sealed(&cx.store, self.producer, copies).ok()
+            }
+            _ => None,
+        };
+        let sealed = sealed
+            .filter(|it| !it.is_empty())
+            .map(|it| Box::new(Sealed(it.into_iter().take(ASKED_STRETCHES).collect())));
         let asked = self.asked.prefix();
-        cx.send(self.asker.conn, &Message::Losses { asked, missing: stretches, verdict, found });
+        cx.send(self.asker.conn, &Message::Losses { asked, missing: stretches, verdict, found, sealed });
     }
 
     fn give_up(&self, cx: &mut Cx, missing: &RangeSet<u64>) {

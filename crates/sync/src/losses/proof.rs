@@ -30,12 +30,17 @@ impl Stretch {
     }
 
     /// What dates a question. A proof is signed with its question, and so with this.
-    pub(crate) fn of_epoch(epoch: u64) -> Option<Self> {
-        (epoch > 0).then_some(Self { start: epoch, count: 0, standing: Standing::Lost, tip: None })
+    pub(crate) fn of_epoch(epoch: u64) -> Self {
+        Self { start: epoch, count: 0, standing: Standing::Lost, tip: None }
     }
 }
 
 impl Question {
+    /// `None` in the question of an earlier release, which can check no signature on what is only unfound.
+    pub(crate) fn epoch(&self) -> Option<u64> {
+        self.0.iter().find(|it| it.count == 0).map(|it| it.start)
+    }
+
     /// The positions of the stretches that this picks.
     pub(crate) fn positions(&self, is_picked: impl Fn(Standing) -> bool) -> RangeSet<u64> {
         set_of(self.0.iter().filter(|it| is_picked(it.standing)).map(Stretch::positions))
@@ -92,7 +97,7 @@ impl ProvedLoss {
     }
 
     pub fn epoch(&self) -> u64 {
-        self.question.0.iter().find(|it| it.count == 0).map_or(0, |it| it.start)
+        self.question.epoch().unwrap_or(0)
     }
 
     /// Each stretch that no archive in reach has, with whether the archives still have its announcement.

@@ -144,6 +144,41 @@ pub(super) fn unclaimed(
     without(missing.clone(), &without(theirs, &denied))
 }
 
+/// Those of the `lacked` that may be signed as lost. An earlier release knows nothing between lost and safe, and saves a watched
+/// file again only for a loss. So for that alone, it is enough that none of the `unheard` is known to have had them.
+pub(super) fn to_call_lost(
+    view: View,
+    (producer, question): (MachineId, &Question),
+    lacked: &RangeSet<u64>,
+    unheard: &BTreeSet<MachineId>,
+) -> RangeSet<u64> {
+    if question.epoch().is_some() && !unheard.is_empty() {
+        return RangeSet::new();
+    }
+    let claimed = unheard.iter().flat_map(|&it| view.follower.claims().runs(it, producer));
+    let announced = view.book.of(producer).iter().map(|it| it.announced());
+    let pledged = announced.filter(|it| it.holders.iter().any(|it| unheard.contains(it)));
+    let mut theirs = set_of(claimed.map(Run::positions).chain(pledged.map(|it| it.run.positions())));
+    if unheard.len() >= COPIES {
+        let replicated = question.positions(|it| it == Standing::Replicated);
+        theirs.extend(without(replicated, &view.book.positions(producer)));
+    }
+    without(lacked.clone(), &theirs)
+}
+
+/// Where this store has the very batches of a producer's `copies`, and no keys for them.
+pub(super) fn sealed(store: &Store, producer: MachineId, copies: &[Run]) -> Result<RangeSet<u64>> {
+    let mut same = RangeSet::new();
+    for (copy, &ours) in
+        copies.iter().flat_map(|copy| store.runs(Shelf::Listed, producer).iter().map(move |it| (copy, it)))
+    {
+        if holding(store, producer, &BTreeSet::from([ours]), (copy.end, short(copy.tip)))? == Holding::Has {
+            same.extend(set_of(Some(copy.start.max(ours.start)..copy.end)));
+        }
+    }
+    Ok(if same.is_empty() { same } else { &same & &set_of(store.unkeyed(producer)?) })
+}
+
 /// Those whose silence may still explain something. An archive that has failed its audits is not believed, unless it has said why.
 fn excused(cx: &Cx, view: View, unheard: &BTreeSet<MachineId>) -> impl Iterator<Item = MachineId> {
     let (claims, now) = (view.follower.claims(), cx.now);

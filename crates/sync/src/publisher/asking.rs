@@ -12,8 +12,8 @@ use blindmesh_seal::MachineId;
 use blindmesh_store::{Run, Shelf};
 use rangemap::RangeSet;
 
-use super::Publisher;
 use super::flight::Flight;
+use super::{Publisher, WRITES};
 use crate::cx::Cx;
 use crate::limits::{COPIES, RUNS_PER_PRODUCER};
 use crate::losses::{Asked, ProvedLoss, set_of, without};
@@ -164,6 +164,7 @@ impl Publisher {
         prefix: u32,
         missing: &[Range<u64>],
         verdict: Option<Verdict>,
+        sealed: &[Range<u64>],
     ) {
         let is_answered =
             |open: &mut Open| open.conn == conn && Asked::of(cx.me(), &open.question).prefix() == prefix;
@@ -198,7 +199,8 @@ impl Publisher {
         {
             return self.ask_elsewhere(cx, conn);
         }
-        (self.asking.is_in_doubt, self.asking.failures) = (false, 0);
+        self.asking.is_in_doubt = false;
+        let failures = std::mem::take(&mut self.asking.failures);
         if let Some(proof) = &proof {
             let to_sign = without(question.positions(|it| it == Standing::Lost), &self.flights.owed.lacked());
             self.flights.owed.on_proof(proof, cx.store.runs(Shelf::Held, cx.me()));
@@ -210,10 +212,22 @@ impl Publisher {
         let sent_again =
             if has_copies { without(&missed_before & &named, &missing) } else { RangeSet::new() };
         self.flights.owed.confirm_afresh(&sent_again, cx.store.runs(Shelf::Held, cx.me()));
+        let sealed = &set_of(sealed.iter().cloned()) & &held(cx);
+        if let Some(archive) = cx.conns.get(conn).map(|it| it.peer).filter(|_| has_copies) {
+            self.flights.owed.on_sealed(archive, &sealed);
+        }
         self.flights.keep_owed(cx);
         // A loss in the midst of a run leaves its start with no tip to name.
         self.asking.is_due |=
             !without(self.flights.owed.unproved(self.flights.all_logs()), &unproved).is_empty();
+        // Sending them twice more is worth the radio only if the card needs their room.
+        if failures + 1 < COPIES
+            && !(&sealed & &self.flights.owed.last_copies(cx)).is_empty()
+            && cx.store.writable(WRITES).is_crowded_by_last_copies()
+        {
+            self.asking.failures = failures;
+            self.ask_elsewhere(cx, conn);
+        }
     }
 
     /// Takes a proof that a courier has brought.

@@ -31,6 +31,7 @@ use crate::Now;
 use crate::cx::Cx;
 use crate::limits::AWAITED_RUNS;
 use crate::losses::{ProvedLoss, set_of, without};
+use crate::statement::key_prefix;
 
 const FILE: &str = "unannounced";
 const RESERVED_BYTES: usize = 16 << 10;
@@ -38,6 +39,8 @@ const RESERVED_BYTES: usize = 16 << 10;
 const SPREADING: Duration = Duration::from_secs(300);
 /// Beyond so many runs, the oldest are joined however young they are.
 const MOST_RUNS: usize = 16 * AWAITED_RUNS;
+/// How many stretches of one archive's copies with no keys are remembered.
+const MOST_SEALED: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct Owed {
@@ -223,6 +226,15 @@ impl Owed {
         *known = now;
     }
 
+    /// An archive that was offered our copies has said which it has stored with no keys. That replaces what it said before.
+    pub(super) fn on_sealed(&mut self, archive: MachineId, positions: &RangeSet<u64>) {
+        let theirs = Vec::from_iter((positions & &self.lacked()).into_iter().take(MOST_SEALED));
+        let sealed = &mut self.now.findings.sealed;
+        sealed.insert(key_prefix(archive), theirs);
+        sealed.retain(|_, theirs| !theirs.is_empty());
+        self.has_changed = true;
+    }
+
     /// Takes three archives' word on what is lost, unfound or back. `copies` are the runs of ours that the store has.
     pub(super) fn on_proof(&mut self, proof: &ProvedLoss, copies: &[Run]) {
         if proof.epoch() != self.now.findings.epoch {
@@ -262,6 +274,8 @@ impl Owed {
         held = without(held, &(&still_lacked & &findings.supplanted));
         let (back, announced) = (&held & &lacked, &announced & &held);
         findings.supplanted = without(std::mem::take(&mut findings.supplanted), &back);
+        // If it is lost again, so may those copies be.
+        findings.sealed.retain(|_, theirs| !theirs.iter().any(|it| back.overlaps(it)));
         fates.forget(&back);
         findings.unfound.forget(&back);
         findings.epoch += u64::from(!back.is_empty());

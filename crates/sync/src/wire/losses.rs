@@ -12,7 +12,7 @@ use crate::Receipt;
 use crate::limits::{ARCHIVES_NAMED, ASKED_STRETCHES, COPIES, RUNS_PER_PRODUCER};
 
 /// All that a producer has had receipts for. Positions that it names as [`Standing::Lost`] may have another standing too. It then
-/// wants signatures for either outcome. An empty stretch only dates the question.
+/// wants signatures for either outcome. An empty stretch only dates the question. Earlier releases send none.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 #[cbor(transparent)]
 pub struct Question(#[cbor(n(0), decode_with = "bounded::list::<_, _, ASKED_STRETCHES>")] pub Vec<Stretch>);
@@ -73,6 +73,11 @@ pub struct Loss {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 #[cbor(transparent)]
 pub struct Unheard(#[cbor(n(0), decode_with = "bounded::list::<_, _, ARCHIVES_NAMED>")] pub Vec<u32>);
+
+/// The positions of a producer's copies that an archive has stored, and has no keys for.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[cbor(transparent)]
+pub struct Sealed(#[cbor(n(0), decode_with = "bounded::list::<_, _, ASKED_STRETCHES>")] pub Vec<Range<u64>>);
 
 /// Positions that were asked about as [`Standing::Lost`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]

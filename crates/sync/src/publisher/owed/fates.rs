@@ -46,6 +46,8 @@ pub(super) struct Findings {
     #[cbor(n(6), with = "positions")] pub to_check: RangeSet<u64>,
     /// Lost or unfound positions at which the archives have another card's batches. These are back only when their stretch's tip is.
     #[cbor(n(7), with = "positions")] pub supplanted: RangeSet<u64>,
+    /// The lost or unfound positions of which each archive has stored our copies, with no keys. It goes by the start of its id.
+    #[cbor(n(8), default)] pub sealed: BTreeMap<u32, Vec<Range<u64>>>,
 }
 
 impl Fates {

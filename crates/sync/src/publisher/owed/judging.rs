@@ -9,7 +9,7 @@ use rangemap::{RangeMap, RangeSet};
 
 use super::{Fate, Owed};
 use crate::cx::Cx;
-use crate::limits::ASKED_STRETCHES;
+use crate::limits::{ASKED_STRETCHES, COPIES};
 use crate::losses::{set_of, without};
 use crate::publisher::WRITES;
 use crate::publisher::lineage::Lineage;
@@ -164,7 +164,7 @@ impl Owed {
         });
         let mut named = Vec::from_iter(named.copied().chain(earlier).take(ASKED_STRETCHES - 1));
         named.sort_by_key(|it| it.start);
-        named.extend(Stretch::of_epoch(findings.epoch).filter(|_| !named.is_empty()));
+        named.extend((!named.is_empty()).then(|| Stretch::of_epoch(findings.epoch)));
         Question(named)
     }
 
@@ -199,8 +199,22 @@ impl Owed {
         };
         unconfirmed.extend(set_of(logs.ranges.all().iter().map(to_land)));
         let [lost, unfound] = self.untold(cx.roster, cx.me());
-        let needs = Needs { unconfirmed, bases: self.bases.clone(), last_copies: &lost | &unfound };
+        unconfirmed.extend(&lost | &unfound);
+        let needs = Needs { unconfirmed, bases: self.bases.clone(), last_copies: self.last_copies(cx) };
         cx.store.writable(WRITES).set_needs(needs);
+    }
+
+    /// What is lost or unfound, unless three archives have stored our copies of it. Then only its keys are lacking, and we have none.
+    pub(in crate::publisher) fn last_copies(&self, cx: &Cx) -> RangeSet<u64> {
+        let mut stored_by: [RangeSet<u64>; COPIES] = Default::default();
+        for theirs in cx.roster.archives().filter_map(|it| self.now.findings.sealed.get(&key_prefix(it.id))) {
+            let mut theirs = set_of(theirs.iter().cloned());
+            for so_many in &mut stored_by {
+                (*so_many, theirs) = (&*so_many | &theirs, &*so_many & &theirs);
+            }
+        }
+        let [lost, unfound] = self.untold(cx.roster, cx.me());
+        without(&lost | &unfound, &stored_by[COPIES - 1])
     }
 
     /// What has had its receipts, and is neither lacked nor known to be announced.

@@ -67,6 +67,7 @@ impl Gateway {
             asked.prefix(),
             &missing,
             loss.map(signed).map(Verdict::Lost),
+            &[],
         );
         self.commit();
         question
@@ -140,7 +141,8 @@ fn a_question_names_no_batch_that_was_only_foretold() {
     let last = batches.iter().max_by_key(|it| it.end()).unwrap();
     assert_eq!(last.end(), newest - 1, "all but the newest has landed");
     let question = gateway.publisher.question_to_carry(&mut gateway.kit.cx());
-    assert_eq!(Vec::from_iter(question.0.iter().map(|it| it.tip)), [Some(short(last.id()))]);
+    assert_eq!(Vec::from_iter(question.0.iter().map(|it| it.tip)), [Some(short(last.id())), None]);
+    assert_eq!(question.0[1], crate::wire::Stretch::of_epoch(0));
 }
 
 #[test]
@@ -245,4 +247,28 @@ fn every_stretch_of_a_log_with_many_holes_is_asked_about_in_time() {
         named.extend(question.positions(|it| it == Standing::Announced));
     }
     assert_eq!(named.len(), 100);
+}
+
+#[test]
+fn a_lost_writes_copy_is_the_last_until_three_members_have_stored_it_with_no_keys() {
+    let (mut gateway, conn, at) = Gateway::with_a_confirmed_write();
+    let lost = || Some(Loss { traceless: one(at), ..Loss::default() });
+    let is_last = |it: &mut Gateway| it.publisher.flights.owed.last_copies(&it.kit.cx()).contains(&at);
+    let store = |it: &mut Gateway, archive, positions| {
+        it.publisher.flights.owed.on_sealed(kit::id(archive), &crate::losses::set_of(positions));
+        it.publisher.flights.keep_owed(&mut it.kit.cx());
+        it.commit();
+    };
+    gateway.hear(conn, Some(at), lost());
+    for archive in [ARCHIVES[0], ARCHIVES[1], ARCHIVES[1], ME] {
+        store(&mut gateway, archive, one(at));
+        assert!(is_last(&mut gateway));
+    }
+    store(&mut gateway, ARCHIVES[2], one(at));
+    assert!(!is_last(&mut gateway));
+    store(&mut gateway, ARCHIVES[0], Vec::new());
+    assert!(is_last(&mut gateway));
+    store(&mut gateway, ARCHIVES[0], one(at));
+    gateway.restart();
+    assert!(!is_last(&mut gateway) && gateway.confirmed().has_untold_loss());
 }
