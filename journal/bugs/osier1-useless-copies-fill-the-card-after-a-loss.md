@@ -8,9 +8,12 @@
 
 **Fix.** An archive that is offered copies says which of those very batches it has stored with no keys. Once three members have said so of a write, the gateway's copy is no longer a last one: it has no keys either, so it could add nothing. It then goes as an unconfirmed copy does, only when the card runs short. The record keeps who said what, so that it holds after a start with no link. The loss is told as before.
 The gateway already offered its copies to each archive that it met. If last copies take over an eighth of the room, it now moves on to two more by itself.
+The first try failed with `--readings`: a gateway shuns an archive that asks for over 64 MiB of copies, so only the third ever had them all. The limit now grows by the size of those copies, unless the link has a budget.
 
 Three ways lost. To let every last copy go for a save drops the only bytes of a write whose keys the archives still have. To go by one archive's word lets one liar do the same. To drop the copy of a file that the watcher is to save again does nothing for `put` files.
 
-**Cost.** Copies that crowd a card and cannot be opened are sent three times, and `sync` waits for that. Beside archives of 2e17df333, or by courier, nobody says this, so the copies stay until `write-off`.
+**Cost.** Copies that crowd a card and cannot be opened are sent three times, and `sync` waits for that. Beside archives of 2e17df333, or by courier, nobody says this, so the copies stay until `write-off`. So do copies of over an eighth of a link's monthly budget, since to send those three times could cost new readings their way out.
 
-**Test.** Its settled script, with and without `--readings`, and `a_lost_writes_copy_is_the_last_until_three_members_have_stored_it_with_no_keys` in `crates/sync/src/publisher/tests/proofs.rs`.
+**What is left.** With over 64 MiB of copies in many batches, the first two archives are cut off part of the way, which uses up the question's three tries. They get the rest only at the next `sync` or interval. One more `sync` freed the card in the readings' case, but a link that fails before that leaves it full. The next thing to try is to count the moves to further archives apart from `failures` in `publisher/asking.rs`.
+
+**Test.** The readings' case is now a script of its own in `testing/known/bugs`, and still fails. The fix is shown by the settled script, and `a_lost_writes_copy_is_the_last_until_three_members_have_stored_it_with_no_keys` in `crates/sync/src/publisher/tests/proofs.rs`.

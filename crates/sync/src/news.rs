@@ -50,6 +50,8 @@ pub(crate) enum News {
     /// The live lists of archives, or those of them that are members, may have changed.
     ListsChanged,
     // From the publisher.
+    /// We want more archives to take this many bytes of our copies.
+    OfferCopies(u64),
     Dial {
         archive: MachineId,
         fast_open: bool,

@@ -1,9 +1,8 @@
 """Every archive is put back from a backup that lacks a gateway's key. The gateway sends its copies again, but they stay sealed, so the
 writes are still lost. It now keeps those copies whatever else needs the room. So a watched file that takes over half of the card is
-never saved again, though `sync` says that it goes again by itself. With --readings, the copies were of `put` files, and a card that
-has nothing unsent on it refuses new readings at under half of what it took before. That breaks P2 and P64.
+never saved again, though `sync` says that it goes again by itself. That breaks P2 and P64.
 
-Right: the file reads again, or the readings are saved, as when the archives keep their disks (--control).
+Right: the file reads again, as when the archives keep their disks (--control).
 """
 
 # Play: 120 s, steady
@@ -33,18 +32,6 @@ def lose_all():
     gauge.start()
     until(lambda: gauge.may("sync").rc == (3 if FAULT else 0), "the gateway is not told", 120)
 
-
-if "--readings" in sys.argv:
-    gauge.start()
-    for number in range(14):
-        gauge.put(f"old-{number}", os.urandom(8_000_000), "--wait")
-    lose_all()
-    gauge.restart("--proxy", "socks5://127.0.0.1:1")
-    for number in range(40):
-        put = gauge.may_put(f"new-{number}", os.urandom(4_000_000))
-        if put.rc:
-            break
-    verdict(put.rc != 0, f"the last of {number + 1} readings of 4 MB on a card of 200 MiB: {said(put)}")
 
 video = os.urandom(110_000_000)
 gauge.flags = ["--watch", mesh.logger, "--watch-interval", "200ms", "--watch-gather-for", "0s"]

@@ -97,11 +97,11 @@ impl Store {
         sizes.into_iter().map(|(_, bytes)| bytes).sum()
     }
 
-    /// Whether the copies that never go take room that new saves would miss.
-    pub fn is_crowded_by_last_copies(&mut self) -> bool {
+    /// The size of the copies that never go, if they take room that new saves would miss.
+    pub fn crowding_bytes(&mut self) -> Option<u64> {
         let stored = self.stored_bytes();
         let kept = if self.options.is_spare { stored.saturating_sub(self.spare_bytes()) } else { 0 };
-        self.owners_disk.free_bytes().is_ok_and(|free| kept > free.saturating_add(stored) / CROWDING_PART)
+        (kept > self.owners_disk.free_bytes().ok()?.saturating_add(stored) / CROWDING_PART).then_some(kept)
     }
 
     /// The oldest of the least needed segments that may go for this reason.

@@ -51,6 +51,9 @@ pub(crate) struct Tabs {
     /// An honest archive can lack all of that, and a thief chooses how much it is.
     #[cbor(skip)]
     roster_bytes: u64,
+    /// The size of the copies that we want archives to take.
+    #[cbor(skip)]
+    offered_bytes: u64,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Encode, Decode)]
@@ -77,10 +80,22 @@ impl Tabs {
         let limit = match expense {
             Expense::Talk => TALK_BYTES,
             Expense::Records | Expense::Frontier => share(16, TALK_BYTES, RECORD_BYTES),
-            Expense::Copies => self.budget.map_or(COPY_BYTES, |all| (all / 8).max(TALK_BYTES)),
+            Expense::Copies => {
+                self.budget.map_or(COPY_BYTES + self.offered_bytes, |all| (all / 8).max(TALK_BYTES))
+            }
         };
         let once = if expense == Expense::Records { self.roster_bytes } else { 0 };
         limit.saturating_mul(1 << self.doublings.min(DOUBLINGS)).saturating_add(once)
+    }
+
+    /// Lets each archive take so many more bytes of copies, unless there is a budget. One that had only asked for those is heard again.
+    pub fn offer_copies(&mut self, bytes: u64) {
+        let before = self.limit(Expense::Copies);
+        self.offered_bytes = self.offered_bytes.max(bytes);
+        let allowed = before.saturating_add(1)..=self.limit(Expense::Copies);
+        for tab in self.by_archive.values_mut() {
+            tab.is_shunned &= !allowed.contains(&tab.owed[Expense::Copies as usize]);
+        }
     }
 
     pub fn on_opened(&mut self, archive: MachineId) {
@@ -162,6 +177,6 @@ impl Tabs {
             return Self::default();
         }
         let spent = self.spent.checked_ilog2().map_or(0, |power| 1 << power);
-        Self { by_archive, spent, roster_bytes: 0, ..*self }
+        Self { by_archive, spent, roster_bytes: 0, offered_bytes: 0, ..*self }
     }
 }

@@ -17,6 +17,7 @@ use super::{Publisher, WRITES};
 use crate::cx::Cx;
 use crate::limits::{COPIES, RUNS_PER_PRODUCER};
 use crate::losses::{Asked, ProvedLoss, set_of, without};
+use crate::news::News;
 use crate::wire::{Copies, Message, Question, Standing, Verdict};
 use crate::{ConnId, Now};
 
@@ -223,8 +224,9 @@ impl Publisher {
         // Sending them twice more is worth the radio only if the card needs their room.
         if failures + 1 < COPIES
             && !(&sealed & &self.flights.owed.last_copies(cx)).is_empty()
-            && cx.store.writable(WRITES).is_crowded_by_last_copies()
+            && let Some(bytes) = cx.store.writable(WRITES).crowding_bytes()
         {
+            cx.tell(News::OfferCopies(bytes));
             self.asking.failures = failures;
             self.ask_elsewhere(cx, conn);
         }
