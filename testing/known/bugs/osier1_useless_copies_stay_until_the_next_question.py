@@ -5,7 +5,7 @@ then refuses new readings at under half of what it took before. That breaks P2 a
 Right: the readings are saved, as when the archives keep their disks (--control).
 """
 
-# Play: 120 s, steady
+# Play: 120 s, race
 
 from _known import *
 
