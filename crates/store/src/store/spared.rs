@@ -12,6 +12,9 @@ use crate::log::{Log, LogName};
 use crate::segment::{SEGMENTS, large_path};
 use crate::{Bodies, Error, Result};
 
+/// Last copies are in the way once they take one part in so many of the room that the store could have.
+const CROWDING_PART: u64 = 8;
+
 #[derive(Default)]
 pub(super) struct Spared {
     /// The finished segments that are known to have nothing but lists.
@@ -92,6 +95,13 @@ impl Store {
             });
         }
         sizes.into_iter().map(|(_, bytes)| bytes).sum()
+    }
+
+    /// The size of the copies that never go, if they take room that new saves would miss.
+    pub fn crowding_bytes(&mut self) -> Option<u64> {
+        let stored = self.stored_bytes();
+        let kept = if self.options.is_spare { stored.saturating_sub(self.spare_bytes()) } else { 0 };
+        (kept > self.owners_disk.free_bytes().ok()?.saturating_add(stored) / CROWDING_PART).then_some(kept)
     }
 
     /// The oldest of the least needed segments that may go for this reason.
