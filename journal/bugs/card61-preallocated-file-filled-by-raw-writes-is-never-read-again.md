@@ -15,3 +15,5 @@
 **Cost.** Those files are read once at each start. A file of another length, whose unfilled end is not padding, is still trusted.
 
 **Test.** Its script in `testing/known/settled`.
+
+**Why it is still open.** A file that is neither padded nor of whole sectors is still trusted by its stamp. No script shows that yet.

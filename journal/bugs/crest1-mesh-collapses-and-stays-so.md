@@ -13,3 +13,5 @@
 **Not confirmed at full size.** The script was played with 36 archives and 4,000 producers, at which `2e17df333` collapses too.
 
 **Tests.** `testing/known/settled/crest1_mesh_collapses_and_stays_so.py`, which is heavy. `slow_archives_hear_each_other_again_after_half_of_them_were_frozen` in `testing/sim/src/overload.rs`. The tests in `follower/tests/overload.rs` and `holder/tests/overload.rs`.
+
+**Why it is still open.** The storm of 10,000 gateways that first showed it has not been played again, and no tester has played the script.

@@ -17,3 +17,5 @@ A question about one batch goes ahead of longer queries. A connection that ends 
 **Cost.** An archive that answers pings and never proves its copies is discounted one heartbeat later for each question that it ignores.
 
 **Test.** `an_archive_that_reads_a_question_and_later_pings_in_one_go_has_not_ignored_it` in `follower/tests/overload.rs`, which also sees the verdict come if the answer never does.
+
+**Why it is still open.** Its test has not been seen to fail on `2e17df333`, and the storm that showed it has not been played again.

@@ -14,3 +14,5 @@ If the two cannot be compared, it is chosen. A database that only gained rows ha
 **What is left.** A log that was corrected between two `put`s does not begin with the first, and is left out.
 
 **Test.** Its script in `testing/known/settled`, and `a_file_that_is_put_again_with_more_rows_was_begun_when_it_was_first_put`.
+
+**Why it is still open.** A tester found that the fix misses a database after a new card, which is `teal9`.

@@ -15,3 +15,5 @@ We first had the archive walk the gateway's copy back. The simulator showed that
 **Cost.** A round of signatures for each doubling, only after such a loss.
 
 **Test.** Its settled script, with `--shares` and `--watch`, and `blindmesh-sim --losses --proofs`.
+
+**Why it is still open.** A tester found a history of the same kind that the fix misses, which is `osier4`.

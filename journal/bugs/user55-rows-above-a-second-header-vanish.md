@@ -13,3 +13,5 @@
 **Cost.** Rows with no date at all still cannot be told from a preamble of names and values, if a header with another order follows within 24 rows.
 
 **Tests.** `testing/known/settled/user55_rows_above_a_second_header_vanish.py`, and `rows_above_a_second_header_are_rows` in `crates/rows/tests/accounting.rs`.
+
+**Why it is still open.** Rows with no date at all can still pass for a preamble of the second header.
