@@ -12,9 +12,9 @@ Status: current
 | Store the file system's id | FAT's and many FUSE mounts' are made from the device, or are zero. |
 | Use the mount's id | A bind mount gives one file two. |
 | Trust no birth at all | A recording that gets its header and its name while the gateway is off would be listed twice on every disk. |
-| Always believe identity before bytes | `rsync`, and any logger that writes a new copy for each row, would list a file for each row. It is believed only of an undated log that was seen to grow in place, and whose readings do not vary. |
+| Always believe identity before bytes | `rsync`, and any logger that writes a new copy for each row, would list a file for each row. It is believed only of an undated log that was seen to grow in place. |
 
 None of these was built or measured. They were ruled out by reading.
 
-**What is left.** Until its first scan after a start, or after any card has come or gone, a cursor may be of any card. It can then be mistaken only for a file with its inode number and either its bytes or its birth to the nanosecond.
+**What is left.** Until its first scan after a start, a cursor may be of any card. It can then be mistaken only for a file with its inode number and either its bytes or its birth to the nanosecond.
 The loggers' model has no second card, since it cannot choose inode numbers without mounting disks. Three scripts mount them.

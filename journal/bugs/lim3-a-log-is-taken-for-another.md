@@ -8,11 +8,11 @@
 
 **Cause.** Bytes were believed before identity, since some loggers add to a log by writing a new copy of it.
 
-**Fix. It is only narrowed.** If the gateway has seen an undated log grow in place, another file under its name is another log, unless it begins with the same readings and those vary. And a deleted log has not moved to a file that is older than its last row.
+**Fix. It is only narrowed.** If the gateway has seen an undated log grow in place, another file under its name is another log, whatever it begins with. And a deleted log has not moved to a file that is older than its last row.
 
 What is left has no sign on the disk. A log that is replaced while the gateway is off looks like a folder that was restored, and one that is begun again in place keeps its identity. An equal table that is newer than the deleted log is just what `cp` and `rm` leave.
 
-**Cost.** An undated log that grew in place, whose readings do not vary, and that is once rewritten by a rename with rows added, is listed twice.
+**Cost.** An undated log that grew in place, and is once rewritten by a rename with rows added, is listed twice.
 
 **Test.** `an_undated_log_that_takes_the_place_of_one_that_grew_is_another_though_it_begins_alike` and `a_deleted_log_has_not_moved_to_an_equal_table_that_is_older_than_its_last_row`. A script in `testing/known/bugs` shows the rest.
 

@@ -6,8 +6,6 @@
 
 **Cause.** `is_begun_again` in `matching/checking.rs` takes any other inode for another log, however many distinct rows the two share.
 
-**Fix.** Another file under an undated log's name is taken for a new log only if its readings could recur. If the last numbers of the saved rows both rise and fall, the same bytes are a copy. Undoing the fix of lim3 would have traded a repeat that warns for a day that is lost in silence.
+**What was tried.** Another file was taken for a copy if the last numbers of the saved rows both rose and fell. That lost readings in silence, which is [vole2](vole2-a-dry-day-is-dropped-if-minutes-are-the-last-number.md), so it was undone: a repeat that warns is the lesser harm. The code is in `experiments/closing-lines-and-varying-readings.patch`.
 
-**Cost.** An undated log whose last number never falls, or never rises, is still listed twice once it is replaced by its copy, with a warning. One whose last column repeats the same cycle each day is taken for the last, as `2e17df333` took it.
-
-**Test.** `testing/known/settled/rush3_undated_log_that_is_replaced_by_its_copy_is_listed_twice.py`, and `an_undated_log_whose_readings_vary_goes_on_in_its_copy`.
+**Test.** `testing/known/bugs/rush3_*.py`, which is expected to fail.

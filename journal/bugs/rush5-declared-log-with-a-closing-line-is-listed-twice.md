@@ -6,8 +6,6 @@
 
 **Cause.** `has_replaced_its_remnant` in `matching/remnants.rs` spares only a cursor that `has_grown`. At the first growth the closing line has been replaced, so the file is taken for another table. The new cursor has not grown either, and the same happens again.
 
-**Fix.** A file is not taken for another table if rows have been ended where a line stood that was less of a row: one with no digit, or one that does not begin with a number among rows that do.
+**What was tried.** A line was taken for a closing line if rows had been ended where it stood, and it looked less like a row than they. That lost readings in silence, which is [vole1](vole1-a-declared-tables-row-of-words-is-lost-in-silence.md), so it was undone: a repeat that warns is the lesser harm. The code is in `experiments/closing-lines-and-varying-readings.patch`.
 
-**Cost.** A closing line that begins with a number, such as `10 rows`, still looks like a reading, and such a log is still listed anew.
-
-**Test.** `testing/known/settled/rush5_declared_log_with_a_closing_line_is_listed_twice.py`, and `a_declared_log_whose_rows_are_written_over_a_closing_line_is_one_file`.
+**Test.** `testing/known/bugs/rush5_*.py`, which is expected to fail.

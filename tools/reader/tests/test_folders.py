@@ -185,6 +185,9 @@ class LostVersion(unittest.TestCase):
             with open(log, "r+b") as file:
                 file.seek(len(log.read_bytes().rstrip(b"\0")) - 20_000)
                 file.write(b"rot")
+            # Or the gateway would mend it.
+            for parity in log.parent.glob("parity-*"):
+                parity.unlink()
             if is_followed:
                 mesh.run("gauge", "put", "--name", "other", "-", data=b"later")
             deadline = time.monotonic() + PATIENCE_S

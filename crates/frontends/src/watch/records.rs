@@ -273,16 +273,6 @@ pub fn is_row(line: &[u8]) -> bool {
     }
 }
 
-/// Whether the last numbers of these rows both rise and fall, as neither a dry gauge's do, nor a counter's.
-pub fn has_readings_that_vary(bytes: &[u8]) -> bool {
-    let number = |field: &[u8]| std::str::from_utf8(field.trim_ascii()).ok()?.parse::<f64>().ok();
-    let last_numbers = lines(bytes)
-        .filter(|it| is_row(it))
-        .filter_map(|row| row.rsplit(|it| is_separator(it) || *it == b' ').find_map(number));
-    let readings = Vec::from_iter(last_numbers);
-    readings.windows(2).any(|it| it[0] < it[1]) && readings.windows(2).any(|it| it[0] > it[1])
-}
-
 fn opens_a_document(start: &[u8]) -> bool {
     start.iter().find(|byte| byte.is_ascii_graphic()).is_some_and(|first| b"{[<".contains(first))
 }

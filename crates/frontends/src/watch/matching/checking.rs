@@ -18,7 +18,7 @@ use crate::watch::found::{Found, ToSave};
 use crate::watch::missed::Missed;
 use crate::watch::outline::Outline;
 use crate::watch::policy::Kind;
-use crate::watch::records::{SAMPLE_BYTES, Shape, has_readings_that_vary, is_named_for_rows, is_padding};
+use crate::watch::records::{Shape, is_named_for_rows, is_padding};
 use crate::watch::source::Source;
 use crate::watch::tables::Tables;
 
@@ -44,13 +44,11 @@ impl Scan<'_> {
             && stamp.len > cursor.stamp.len
             && !stamp.is_of_the_same_file(cursor.stamp)
             && !self.presence.is_in_sight(self.folder, name);
-        // A logger that adds to its file in place does not bring the same undated rows back in another. But
-        // only a copy has the same readings, if they vary.
+        // A logger that adds to its file in place does not bring the same undated rows back in another.
         let is_begun_again = cursor.may_recur()
             && (stamp.len > cursor.stamp.len || stamp.was_written_since(cursor.stamp))
             && self.handles.has_grown_apart_from(number, stamp)
-            && self.presence.is_in_sight(self.folder, name)
-            && !has_readings_that_vary(&self.open(name, found)?.read(0, cursor.saved.len.min(SAMPLE_BYTES))?);
+            && self.presence.is_in_sight(self.folder, name);
         let is_a_database = cursor.snapshot_len.is_some();
         if (is_made_again || is_begun_again && !cursor.is_arriving) && !is_a_database
             || may_be_another_log

@@ -12,9 +12,9 @@ use crate::watch::fingerprint::Fingerprint;
 use crate::watch::found::{Found, SETTLING, ToSave};
 use crate::watch::kept::{Ending, Remnant};
 use crate::watch::missed::Missed;
-use crate::watch::piece::{MAX_PART_BYTES, PieceReader};
+use crate::watch::piece::MAX_PART_BYTES;
 use crate::watch::policy::Kind;
-use crate::watch::records::{SAMPLE_BYTES, Shape, is_line_end, is_row, lines};
+use crate::watch::records::Shape;
 use crate::watch::source::Source;
 use crate::watch::unpacking::is_any_zipped;
 
@@ -59,28 +59,7 @@ impl Scan<'_> {
                         && Shape::of(file, file.stat()?.len)?.is_text(),
             )
         };
-        Ok(self.lacks_its_remnant(number, cursor, file)?
-            && is_a_table()?
-            && !self.has_rows_over_a_closing_line(number, cursor, file)?)
-    }
-
-    /// Whether rows have been ended where a line stood that was less of a row, such as `END`.
-    fn has_rows_over_a_closing_line(&self, number: u64, cursor: &Cursor, file: &Source) -> io::Result<bool> {
-        let likeness =
-            |bytes: &[u8]| lines(bytes).map(|it| (is_row(it), it.iter().any(u8::is_ascii_digit))).max();
-        let added = file.read(cursor.saved.len, SAMPLE_BYTES)?;
-        let Some(end) = added.iter().rposition(is_line_end).filter(|_| cursor.saved.len > 0) else {
-            return Ok(false);
-        };
-        let closing = match self.remnants.get(number).filter(|it| it.from == cursor.saved) {
-            Some(it) => PieceReader::new(it.copy.clone(), it.from, it.to).next_block()?,
-            // A restart has forgotten the line, but a logger ends with one like it each time.
-            None => {
-                let from = file.stat()?.len.saturating_sub(SAMPLE_BYTES);
-                file.read(from, SAMPLE_BYTES)?.rsplit(is_line_end).next().map(<[u8]>::to_vec)
-            }
-        };
-        Ok(closing.and_then(|it| likeness(&it)).is_some_and(|it| Some(it) < likeness(&added[..end])))
+        Ok(self.lacks_its_remnant(number, cursor, file)? && is_a_table()?)
     }
 
     /// Whether a zip file in the folder has all that was seen of a log. That is saved like any other file.

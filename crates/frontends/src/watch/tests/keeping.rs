@@ -182,21 +182,6 @@ fn short_boots_add_up_to_the_wait_for_a_last_row_and_for_deleting() {
 }
 
 #[test]
-fn a_declared_log_whose_rows_are_written_over_a_closing_line_is_one_file() {
-    for restarts in [false, true] {
-        let mut logger = declaring("a.csv");
-        for count in [10, 20, 30] {
-            logger.write("a.csv", readings(0..count) + "END");
-            logger.round();
-            if restarts {
-                logger.restart();
-            }
-        }
-        logger.assert_lists(&[("a.csv", &readings(0..30))]);
-    }
-}
-
-#[test]
 fn a_file_that_goes_while_the_gateway_is_off_is_a_failure_only_if_it_had_a_reading() {
     for (name, text, is_declared, is_lost) in [
         ("a.lock", "4711", false, false),
@@ -236,13 +221,4 @@ fn half_a_row_that_a_restart_forgets_is_no_failure_if_a_zip_has_it() {
         logger.look_alone();
         assert_eq!(logger.look_alone().contains("They are not saved"), is_lost);
     }
-}
-
-#[test]
-fn an_undated_log_whose_readings_vary_goes_on_in_its_copy() {
-    let (mut logger, rows) = (Logger::new(), "09:00,0.2\n10:00,0.7\n11:00,0.1\n12:00,0.0\n");
-    logger.log("rain.csv", &[&rows[..10], &rows[10..30]]);
-    logger.replace("rain.csv", rows);
-    logger.rest();
-    logger.assert_lists(&[("rain.csv", rows)]);
 }
