@@ -14,10 +14,11 @@ Each tester was a new model, which had the code, the promises and the known bugs
 | [willow](willow.md) | Those of the shortcuts of `rows`, free room and uploads | 3 | 2 |
 | [teal](teal.md) | Those of overwritten tables, and the mends of sedge's finds | 10 | 9 |
 | [vole](vole.md) | The mends of rush's and alder's finds | 4 | 3 |
+| [coot](coot.md) | The mends of osier's, willow's and teal's finds | 3 | 3 |
 
 ## What the hunts on fixes show
 
-Every fix had passed its own script and the existing tests before a tester saw it, and the testers still found 34 things that `2e17df333` had done rightly.
+Every fix had passed its own script and the existing tests before a tester saw it, and the first six of those testers still found 34 things that `2e17df333` had done rightly.
 
 Most came from two places that guess at a logger's meaning: the choice of a table's time, and whether an overwritten file is a log. Each new rule there mended the reported file and misread a neighbour. The mends of sedge's twelve finds made two more, and two mends of rush's lost readings, and were undone. The 345 real files that we have showed none of these, since nearly all are of a few makes.
 
